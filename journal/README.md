@@ -130,6 +130,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [A DICOM file with `Rows` and `Columns` swapped is imported sheared](dicom-rows-and-columns-swapped.md)
 - [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
@@ -148,12 +149,15 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A failed disk beside a returning coordinator stopped the rounds](failed-disk-beside-an-excluded-replica.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
+- [A column of findings was ignored as history](finding-column-taken-for-history.md)
 - [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
+- [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
 - [A Flower client's variances were guessed by position](flower-variances-guessed.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
@@ -179,9 +183,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
-- [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
+- [JPEG data with bytes between its header segments is refused](jpeg-header-gap-refused.md)
 - [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
+- [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
@@ -326,6 +331,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
+- [A stray quote split a cell, and positives became negatives](stray-quote-split-a-cell.md)
 - [The status was healthy although stricter sites would refuse the round](stricter-policy-looked-healthy.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
 - [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
