@@ -192,6 +192,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [A site stored its last model version after 60 s instead of 10](late-site-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
+- [A leader without a model ignored the hospitals' log entries](leader-without-model-ignored-hospitals.md)
 - [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
 - [A site showed a lifetime epsilon of 0 after a job without privacy](lifetime-epsilon-without-privacy.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)

@@ -26,6 +26,7 @@ issue yet. Remove a lead when it has been tried.
 
 - A job of 32 million parameters briefly showed that key expires, before its first training round.
 - One device per link is untested.
+- At 4 or 2 bits, a new leader may take a wider field than `padsum plan` assumes. Three small federations passed.
 
 **Import and models**
 

@@ -127,6 +127,11 @@ class RoundReplica(Replica[Entry, LogState]):
         # What precedes an operator's restart. A coordinator also drains its aggregator.
         self.drain: Callable[[], Awaitable[None]] = self.prepare_stop
 
+    @property
+    def needs_witnesses(self) -> bool:
+        """A leader without a model opens no session, in which the hospitals' entries would otherwise arrive."""
+        return super().needs_witnesses or (self._leadership is not None and self.model_problem is not None)
+
     async def run(self) -> None:
         """Replicate until cancelled, or until an operator's request raises RestartRequestedError."""
         with unwrap_task_errors():
