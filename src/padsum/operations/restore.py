@@ -14,7 +14,7 @@ from padsum.errors import PadsumError
 from padsum.formatting import format_wall_time
 from padsum.learning.model import load_model
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, describe_damage, find_damage
-from padsum.protocol.log import Entry, JobArchived, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundSaved
 from padsum.replication.blobs import has_digest
 from padsum.replication.records import LogPosition
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
@@ -112,7 +112,7 @@ async def _read_or_rebuild_blob(backup: BackupLog, entry: Entry, digest: bytes) 
         with contextlib.suppress(PadsumError):
             if isinstance(body, JobArchived):
                 data = (await Archive(backup, backup.directory).get_model(job_number=body.job_number)).model
-            elif isinstance(body, RoundSaved) and digest == body.model_digest:
+            elif isinstance(body, RoundSaved | JobChanged) and digest == body.model_digest:
                 model = await find_remaining_model(backup, load_model, entry.index)
                 data = b"" if model is None else model.serialize()
         if not has_digest(data, digest):
