@@ -1,4 +1,4 @@
-"""A disk fails around the return of an excluded coordinator, or at the start of a generation."""
+"""A disk or a voter fails around the return of an excluded coordinator, or at the start of a generation."""
 
 import asyncio
 import errno
@@ -7,6 +7,7 @@ import pytest
 
 from padsum.coordinator.replica import RoundReplica
 from padsum.replication import driver
+from padsum.replication.machine.recovery import RECOVERY_JUMP
 from padsum.replication.store import WRITE_TIMEOUT_S
 from tests.simulation.test_handover import run_until_saved
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
@@ -36,19 +37,64 @@ def collect_reasons(machine):
     return "\n".join(report.waiting_for or "" for report in machine.replica_machine.view.reports)
 
 
-@pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
-def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_the_leader(monkeypatch, fault):
+@pytest.fixture
+def delayed_machines():
+    """The coordinators in this list do not finish copying a log."""
+
     async def copy_when_released(store, *arguments):
-        while any(store is machine.coordinator.replica._store for machine in delayed_machines):
+        while any(store is machine.coordinator.replica._store for machine in machines):
             await asyncio.sleep(0.5)
         await copy_log(store, *arguments)
 
+    copy_log, machines = driver.copy_log, []
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(driver, "copy_log", copy_when_released)
+        yield machines
+
+
+def run_until_copying(simulation, delayed_machines, is_excluded=True):
+    """Return the leader, the other voter, and a restarted coordinator, which is added to `delayed_machines`."""
+    leader, voter, joiner = (run_until_excluded if is_excluded else run_until_healthy)(simulation)
+    if not is_excluded:
+        joiner.stop()
+    joiner.start()
+    run_until(simulation, lambda: joiner.is_serving)
+    delayed_machines.append(joiner)
+    run_until_saved(simulation, 3)
+    return leader, voter, joiner
+
+
+@pytest.mark.parametrize("joiner_state", ["silent", "writing"])
+@pytest.mark.parametrize("restarted_role", ["leader", "follower"])
+def test_restart_of_a_voter_does_not_wait_for_a_joiner(delayed_machines, restarted_role, joiner_state):
     def run_faults(simulation):
-        leader, voter, returned = run_until_excluded(simulation)
-        returned.start()
-        run_until(simulation, lambda: returned.is_serving)
-        delayed_machines.append(returned)
-        run_until_saved(simulation, 3)
+        leader, voter, joiner = run_until_copying(simulation, delayed_machines)
+        if joiner_state == "silent":
+            simulation.network.add_partition([joiner], [leader, voter])
+        joiner.disk.is_hung = joiner_state == "writing"
+        delayed_machines.clear()
+        simulation.timeline.run_until(simulation.timeline.now + 1)
+        restarted = leader if restarted_role == "leader" else voter
+        restarted.stop()
+        restarted.start()
+        expected_count = len(simulation.checker.saved_rounds) + 2
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= expected_count, WRITE_TIMEOUT_S - 2)
+        simulation.network.partitions.clear()
+        joiner.disk.is_hung = False
+
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+EXCLUSION_XFAIL = pytest.mark.xfail(reason="only the voters can end an exclusion", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("is_excluded", [False, pytest.param(True, marks=EXCLUSION_XFAIL)])
+@pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
+def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_the_leader(
+    monkeypatch, delayed_machines, fault, is_excluded
+):
+    def run_faults(simulation):
+        leader, voter, returned = run_until_copying(simulation, delayed_machines, is_excluded)
         fail_disk(monkeypatch, leader, fault)
         simulation.timeline.run_until(simulation.timeline.now + 10)
         reasons = collect_reasons(voter)
@@ -58,8 +104,28 @@ def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_
         assert leader.replica_state == f"disk {fault}"
         monkeypatch.undo()
 
-    copy_log, delayed_machines = driver.copy_log, []
-    monkeypatch.setattr(driver, "copy_log", copy_when_released)
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+@pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
+def test_recovery_loses_no_round_if_the_disk_of_the_leader_fails_during_a_catch_up(
+    monkeypatch, delayed_machines, fault
+):
+    def run_faults(simulation):
+        simulation.has_correct_clocks = True
+        leader, voter, _ = run_until_copying(simulation, delayed_machines)
+        fail_disk(monkeypatch, leader, fault)
+        delayed_machines.clear()
+        simulation.timeline.run_until(simulation.timeline.now + 40)
+        saved_count = len(simulation.checker.saved_rounds)
+        assert "`padsum recover`" in collect_reasons(voter)
+        simulation.faults.request_recovery()
+        run_until_saved(simulation, 2)
+        new_count = sum(round_id > RECOVERY_JUMP for round_id in simulation.checker.saved_rounds)
+        states = [machine.coordinator.replica.state for machine in simulation.coordinators]
+        assert max(state.saved_round_count for state in states) == saved_count + new_count
+        monkeypatch.undo()
+
     create_simulations("striped", 1)[0].run(run_faults)
 
 

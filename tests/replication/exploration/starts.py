@@ -98,7 +98,7 @@ def start_with_returned_replica():
     """The excluded replica 2 has returned while replica 1 was cut off, and is now cut off itself."""
     run = start_with_exclusion()
     run.start_process(2)
-    run = run.run_until(lambda run: run.nodes[0].machine.view.own.admissions)
+    run = run.run_until(lambda run: run.nodes[2].machine.view.own.generation)
     run.cut_links(1, *REPLICA_IDS)
     run = run.run_until_idle()
     run.cut_links(2, *REPLICA_IDS)

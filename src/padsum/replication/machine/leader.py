@@ -275,9 +275,8 @@ class LeaderRole:
             )
         }
         excluded_ids = set(view.own.local.excluded_id_sets[0])
-        # Only the remaining voters can end an exclusion, and one of them may fail while the joiner copies the log.
-        admitted = [item for item in view.reports if item.admission_key in self.admissions and item.local.has_space]
-        returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in (*members, *admitted)}
+        # A joiner stays excluded until it has caught up. Otherwise a restart of any voter would wait for it.
+        returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in members}
         next_ids = excluded_ids - returned_ids if returned_ids else excluded_ids | absent_ids
         is_permitted = view.own.local.committed == self.head and len(view.replica_ids - next_ids) >= view.majority
         return effects.ProposeVoters(tuple(sorted(next_ids))) if is_permitted and next_ids != excluded_ids else None
