@@ -147,7 +147,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
-- [A failed disk beside a returning coordinator stopped the rounds](failed-disk-beside-an-excluded-replica.md)
+- [A failed disk beside a returning coordinator stopped the rounds (open in part)](failed-disk-beside-an-excluded-replica.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
 - [A column of findings was ignored as history](finding-column-taken-for-history.md)
 - [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
@@ -278,9 +278,11 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
 - [A rolling restart paused the rounds for seconds](restart-left-no-etcd-member-answering.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
+- [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
 - [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
+- [A restore did not rebuild the damaged checkpoint of a pause](restore-refused-a-damaged-pause-checkpoint.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)

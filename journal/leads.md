@@ -8,6 +8,7 @@ issue yet. Remove a lead when it has been tried.
 - The status may describe a full disk as damaged files.
 - If a blob's last holder dies during `padsum recover`, `pause_recovered_job` may fall back to an earlier model than was listed.
 - A damaged last frame once cost an entry, which was probably uncommitted.
+- A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
 
 **Membership and sites**
 
