@@ -20,6 +20,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Backups**
 
+- If no model of the last job remains anywhere, no command starts a new job on that log (seen twice, after a forced restore).
 - If an archived model is damaged at all coordinators, and no backup holds it or that job's rounds, `padsum backup` may fail permanently.
 - If a backup's checkpoint at the prune and an aggregate before it are both damaged, a restore omits the earlier checkpoint, so `padsum recover` may refuse.
 

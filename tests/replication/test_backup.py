@@ -462,7 +462,8 @@ async def test_restore_gives_up_only_the_accepted_entries_from_a_damaged_one_on(
     files = read_tree(backup_directory)
     cluster.saved_entries[:] = [entry for entry in cluster.saved_entries if entry.index < lost_index]
     kept_count = backup.segments.read_state(lost_index - 1).state.saved_round_count
-    loss = f"{path.name}.* {backup.state.saved_round_count - kept_count} of {backup.state.saved_round_count} saved"
+    saved_count = backup.state.saved_round_count
+    loss = f"{path.name}.* at least {saved_count - kept_count} of {saved_count} saved"
     for key in range(3):
         cluster.wipe_disk(key)
 

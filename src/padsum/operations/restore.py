@@ -75,7 +75,8 @@ async def _omit_lost_entries(backup: BackupLog, lost_index: int, accepted_loss_i
     (last_entry,) = await backup.read_entries(backup.state.index, 1)
     loss = (
         f"{damage}. The log before it ends at {format_wall_time(last_entry.wall_time)}, with round "
-        f"{backup.state.round_id}. A restore loses {manifest.saved_round_count - backup.state.saved_round_count} of "
+        f"{backup.state.round_id}. A restore loses at least "
+        f"{manifest.saved_round_count - backup.state.saved_round_count} of "
         f"{manifest.saved_round_count} saved rounds, and every later change of a job or of the roster. "
         "Keep the backup: `padsum export` may still read later models from it"
     )
