@@ -158,6 +158,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
 - [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
+- [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
 - [A Flower client's variances were guessed by position](flower-variances-guessed.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)

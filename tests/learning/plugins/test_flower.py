@@ -142,6 +142,30 @@ def test_keras_normalization_on_the_pytorch_backend_gets_no_negative_variance(co
     assert list_rectified_indices(client, context) == [3]
 
 
+def test_variance_of_a_keras_input_normalization_is_rectified(context):
+    client, variables = FitOnlyClient(), BatchNormalization(1)
+    client.layer = type("Normalization", (), {"adapt_variance": variables.moving_variance})()
+    del variables.moving_variance
+    client.get_parameters = lambda config: list(variables.weights[2:].copy())
+    assert list_rectified_indices(client, context) == [1]
+
+
+def test_variances_of_an_unnamed_file_are_traced_in_one_of_several_models(context, tmp_path):
+    nn, client = pytest.importorskip("torch").nn, FitOnlyClient()
+    client.teacher, client.net, client.global_net = nn.Linear(2, 2), nn.BatchNorm1d(2), nn.BatchNorm1d(2)
+    np.savez(tmp_path / "initial.npz", *(tensor.numpy() for tensor in client.net.state_dict().values()))
+    context = replace(context, options={"initial-parameters": str(tmp_path / "initial.npz")})
+    assert list_rectified_indices(client, context) == [3]
+
+
+def test_model_that_is_built_in_inference_mode_is_traced(context):
+    torch, client = pytest.importorskip("torch"), FitOnlyClient()
+    client.get_parameters = torch.inference_mode()(
+        lambda config: [tensor.numpy() for tensor in torch.nn.BatchNorm1d(2).state_dict().values()]
+    )
+    assert list_rectified_indices(client, context) == [3]
+
+
 @pytest.mark.parametrize("order_keys", [list, sorted])
 @pytest.mark.parametrize("is_temporary", [False, True])
 @pytest.mark.parametrize("convert_array", [np.asarray, np.copy, np.float16])

@@ -86,9 +86,9 @@ class FlowerTrainer:
         if context.tensors and context.hospital_id is not None:
             marked_names = {layout.name for layout in context.tensors if layout.is_variance}
             return {index for index in range(len(self._templates)) if f"arrays.{index}" in marked_names}
-        indices = find_named_variances(names)
+        indices, shapes = find_named_variances(names), [template.shape for template in self._templates]
         with suppress(Exception):  # With initial parameters from a file, `get_parameters` may fail before `fit`.
-            indices |= trace_variances(lambda: _get_client_arrays(self._client, context), self._templates)
+            indices |= trace_variances(lambda: _get_client_arrays(self._client, context, shapes), self._templates)
         return indices
 
     def _flatten_arrays(self, arrays: list[NDArray[Any]]) -> FloatArray:
@@ -160,11 +160,14 @@ def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[l
     return [], _get_client_arrays(client, context)
 
 
-def _get_client_arrays(client: NumPyClient, context: TrainerContext) -> list[NDArray[Any]]:
+def _get_client_arrays(
+    client: NumPyClient, context: TrainerContext, shapes: list[tuple[int, ...]] | None = None
+) -> list[NDArray[Any]]:
+    """Without `get_parameters`, read the client's only model, or the first one whose arrays have `shapes`."""
     if arrays := client.get_parameters(dict(context.options)):
         return arrays
     models = [arrays for attribute in vars(client).values() if (arrays := _get_model_arrays(attribute))]
-    return models[0] if len(models) == 1 else []
+    return next((arrays for arrays in models if len(models) == 1 or list(map(np.shape, arrays)) == shapes), [])
 
 
 def _get_model_arrays(model: Any) -> list[NDArray[Any]]:

@@ -10,7 +10,8 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-_NAME_PATTERN: Final = re.compile(r"(running_var|moving_variance)(:0)?$")
+_NAME_PATTERN: Final = re.compile(r"(running_var|(^|/|moving_)variance)(:0)?$")
+_KERAS_ATTRIBUTES: Final = {"BatchNormalization": "moving_variance", "Normalization": "adapt_variance"}
 _SENTINEL_VALUE: Final = 233.0  # Exact in float16 and bfloat16.
 _NO_VARIANCE_ERRORS: Final = (AttributeError, RuntimeError, ValueError)  # The layer has none, or is not built.
 
@@ -84,16 +85,18 @@ class _SentinelWriter:
         writers: list[Callable[[Any], None]] = []
         if (torch := sys.modules.get("torch")) and issubclass(kind, torch.nn.Module):
             writers.append(self._write_torch_layer)
-        if any(base.__name__ == "BatchNormalization" for base in kind.__mro__):
-            writers.append(lambda layer: self._write_keras_variable(layer.moving_variance))
+        if name := next(filter(None, (_KERAS_ATTRIBUTES.get(base.__name__) for base in kind.__mro__)), ""):
+            writers.append(lambda layer: self._write_keras_variable(getattr(layer, name)))
         return writers
 
     def _write_torch_layer(self, layer: Any) -> None:
         tensor = layer.running_var.data
         if self._is_returned(np.ravel(tensor.tolist())):
+            # A tensor that was created in inference mode can be changed only in that mode.
+            assign_values = sys.modules["torch"].inference_mode()(tensor.copy_)
             original = tensor.clone()
-            tensor.fill_(_SENTINEL_VALUE)
-            self._stack.callback(tensor.copy_, original)
+            assign_values(tensor.new_tensor(_SENTINEL_VALUE))
+            self._stack.callback(assign_values, original)
 
     def _write_keras_model(self, model: Any) -> None:
         for variable in model.weights:
