@@ -122,6 +122,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
 - [Damaged lossless JPEG data in a DICOM file was accepted](damaged-lossless-jpeg.md)
 - [A damaged PNG file was accepted](damaged-png.md)
+- [One flipped bit in an old line of `sent.jsonl` kept a site from starting](damaged-sent-line-stopped-a-site.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)

@@ -7,7 +7,7 @@ Its former training patients took part in the test round, and reached epsilon 9.
 
 **Fix.** That exception holds only if no round lists a former ID. The same run now refuses the job, and a control with the first data set takes part.
 
-**Cost.** A site that joins again during a job of an earlier release waits for the next job, unless this release has already read its data set or [it contributed before the upgrade](rejoined-site-refused-after-upgrade.md).
+**Cost.** A site that joins again during a job of an earlier release waits for the next job, unless this release has already read its data set.
 
 ## The first start after an upgrade (open)
 

@@ -50,9 +50,9 @@ def save_rounds(model, round_count):
     return model
 
 
-async def resume_recovered_job(model, lost_model):
+async def resume_recovered_job(model, lost_model, **state_fields):
     """Resume `model` after a forced recovery, while two hospitals report the costs of `lost_model`."""
-    state = LogState(job_status="paused", version=ModelVersion(100_000), forced_recovery_term=1)
+    state = LogState(job_status="paused", version=ModelVersion(100_000), forced_recovery_term=1, **state_fields)
     leader = mock.Mock(state=state, rounds={}, history=mock.Mock(model=model))
     summary = LedgerSummary(model.progress.job_id, lost_model.progress.spent_costs)
     leader.sessions.member_ids, leader.sessions.get_session.return_value.status.ledger = range(2), summary
@@ -88,3 +88,10 @@ async def test_recovered_job_resumes_if_its_extension_has_caused_the_low_weight(
     assert model.progress.remaining_training_weight < 0.5
     for kept_count in (20, 100):
         await resume_recovered_job(save_rounds(model, kept_count), save_rounds(model, kept_count + 5))
+
+
+async def test_job_without_budget_is_refused_although_an_earlier_release_has_saved_rounds_since_the_recovery():
+    lost = save_rounds(model := save_rounds(create_model(build_job(rounds=50)), 14), 50)
+    converted = model.replace_progress(replace(model.progress, abandoned_round_count=None))
+    with pytest.raises(requests.JobStateError, match=r"remaining 36 rounds.*rounds=15"):
+        await resume_recovered_job(converted, lost, last_included_round_ids={0: 100_000})

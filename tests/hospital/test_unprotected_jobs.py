@@ -3,11 +3,12 @@
 import shutil
 from unittest import mock
 
+import msgspec
 import pytest
 
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.model_store import list_model_paths, write_model
-from padsum.hospital.sent_log import FORMAT_VERSION, SentRecord, SentTotals, append_record
+from padsum.hospital.sent_log import FORMAT_VERSION, SENT_LOG_FILE_NAME, SentRecord, SentTotals, append_record
 from padsum.hospital.status import DaemonStatus, build_site_status
 from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
 from padsum.learning.job import PrivacySettings
@@ -37,6 +38,14 @@ def test_stopped_site_counts_only_the_jobs_without_privacy_that_have_its_updates
     for expected_count in range(3):
         assert count_unprotected_jobs(config, "stopped") == expected_count
         store_job(config)
+
+
+def test_damaged_version_of_a_line_without_a_checksum_hides_no_later_job(config):
+    record = SentRecord(FORMAT_VERSION ^ 2, 0.0, "update", 1, "a", 0, 0, 1, "", SentTotals())
+    (config.data_directory / SENT_LOG_FILE_NAME).write_bytes(msgspec.json.encode(record) + b"\n")
+    store_job(config)
+    restore_unprotected_jobs(ledger := PrivacyLedger(None), config.data_directory)
+    assert len(ledger.unprotected_job_ids) == 1
 
 
 async def test_daemon_restores_the_job_to_its_ledger_once(config):

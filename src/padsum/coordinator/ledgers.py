@@ -129,7 +129,7 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
 
 def check_remaining_budget(state: LogState, progress: JobProgress) -> None:
     """Raise JobStateError if the rounds that a recovery has lost leave the job's training under half of its weight."""
-    if not is_recovery_recent(state) or "train" not in progress.lost_costs.get(progress.job_id, {}):
+    if not _is_job_unsettled(state, progress) or "train" not in progress.lost_costs.get(progress.job_id, {}):
         return
     # An extended job may have had a low weight before. Lost rounds list no hospital.
     bounds = progress.participation.get("train")
@@ -139,11 +139,12 @@ def check_remaining_budget(state: LogState, progress: JobProgress) -> None:
     weight_ratio = math.sqrt((progress.budget - progress.get_spent_cost("train")) / logged_remainder)
     if not can_afford_limit(max(weight := progress.remaining_training_weight, weight_ratio), 1.0):
         raise JobStateError(
-            f"the rounds that the recovery has lost have spent most of the privacy budget of job "
+            f"the saved rounds and those that the recovery has lost have spent most of the privacy budget of job "
             f"{progress.job.name!r}, so its remaining {progress.remaining_round_count} rounds would train at "
             f"weight={weight:.2f}; a hospital can export the later model with `padsum export BUNDLE --job "
             f"{progress.job_id}.replaced`, from which `padsum job start --initial-model` continues after "
-            "`padsum job stop`; or lower `rounds` or raise `privacy.epsilon` with `padsum job update`"
+            f"`padsum job stop`; or use `padsum job update` to end the training (rounds={progress.round_count + 1}) "
+            "or to raise `privacy.epsilon`"
         )
 
 

@@ -105,7 +105,11 @@ def _decode_line(line: bytes, path: Path) -> SentRecord | None:
         elements, field_count = msgspec.json.decode(line, type=list), len(SentRecord.__struct_fields__)
         if len(elements) > field_count and elements[-1] != compute_checksum(elements[:-1], msgspec.json):
             return None
-        check_format_version(path, msgspec.json.decode(line, type=_Versioned).format_version, FORMAT_VERSION)
+        version = msgspec.json.decode(line, type=_Versioned).format_version
+        if len(elements) == field_count and version != FORMAT_VERSION:
+            # Only releases up to 0.3.0 omit the checksum, so this version is damaged and not a later one.
+            return None
+        check_format_version(path, version, FORMAT_VERSION)
         return msgspec.json.decode(line, type=SentRecord)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None

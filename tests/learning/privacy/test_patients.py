@@ -212,18 +212,9 @@ def test_import_of_an_earlier_release_is_not_trusted_for_the_rounds_of_a_former_
     assert is_accepted(tmp_path, dataset, model, (dataset.revision,), (7,))
 
 
-@pytest.mark.parametrize(
-    ("importer_version", "logged_ids", "expected"),
-    [("", (), True), ("0.4.0", (), False), ("", (FIRST_DATASET.revision,), False)],
-)
-@pytest.mark.parametrize("former_ids", [(), (7,)])
-def test_site_that_rejoined_under_an_earlier_release_is_upgraded_like_any_other(
-    tmp_path, former_ids, importer_version, logged_ids, expected
-):
+def test_site_that_rejoined_under_an_earlier_release_may_have_moved_its_patients(tmp_path):
     model = save_round(save_round(create_model(build_job()), 1, (7,)), 2, (0,))
-    dataset = replace_importer(select_dataset(), importer_version)
-    for _ in range(2):
-        assert is_accepted(tmp_path, dataset, model, logged_ids, former_ids) == expected
+    assert not is_accepted(tmp_path, replace_importer(select_dataset(), ""), model, (), (7,))
 
 
 @pytest.mark.xfail(reason="no earlier release has recorded what it read", strict=True, raises=AssertionError)

@@ -129,8 +129,7 @@ class HospitalBudget:
         untraced_hospital_ids = former_ids if recorded_ids else listed_ids
         is_record_complete = recorded_ids.issuperset(logged_import_ids) and not untraced_hospital_ids
         # Only releases up to 0.3.0 have listed the own ID without its data set, which no later release has imported.
-        # The rounds of former IDs precede those of the own ID, so they too have run under such a release.
-        is_upgraded = self._hospital_id in listed_ids and not (logged_import_ids or dataset.importer_version)
+        is_upgraded = not (logged_import_ids or former_ids or dataset.importer_version)
         is_import_read = is_upgraded or dataset.revision in logged_import_ids
         if former_ids and change == "kept" and not is_import_read:
             raise JobRefusedError(
