@@ -5,6 +5,10 @@ issue yet. Remove a lead when it has been tried.
 
 **Replication**
 
+- Simulation seed 940023 fails P3 at `7bf34a4`. A paused hospital wakes after a forced recovery has given up a saved round, and then reads that round's buffered publication.
+  The checker seems too strict, and is unchanged.
+- The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
+- The test for [a leader without a model](leader-without-model-ignored-hospitals.md) checks the request, but not that `padsum recover` lists the answers.
 - The status may describe a full disk as damaged files.
 - If a blob's last holder dies during `padsum recover`, `pause_recovered_job` may fall back to an earlier model than was listed.
 - A damaged last frame once cost an entry, which was probably uncommitted.

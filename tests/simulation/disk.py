@@ -76,6 +76,9 @@ class DiskPath:
     def __str__(self):
         return self.text
 
+    def __lt__(self, other):
+        return self.text < other.text
+
     @property
     def parent(self):
         return DiskPath(self.process, self.text.rpartition("/")[0])
