@@ -9,6 +9,8 @@ issue yet. Remove a lead when it has been tried.
   The checker seems too strict, and is unchanged.
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
 - The test for [a leader without a model](leader-without-model-ignored-hospitals.md) checks the request, but not that `padsum recover` lists the answers.
+- In one whole run on two cores, `test_rolling_restart_lets_the_leaders_rounds_end_before_it_asks_for_the_restart` failed: none of its three in-process replicas replied within 3 s.
+  It then passed 42 times alone. A pause of the whole test process, such as a garbage collection, is only a guess.
 - The status may describe a full disk as damaged files.
 - If a blob's last holder dies during `padsum recover`, `pause_recovered_job` may fall back to an earlier model than was listed.
 - A damaged last frame once cost an entry, which was probably uncommitted.
