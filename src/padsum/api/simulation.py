@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Any, cast
@@ -26,7 +27,7 @@ from padsum.learning.plugins.isolation import InvalidValuesError, IsolatedTraine
 from padsum.learning.plugins.loading import get_module_name, load_trainer
 from padsum.learning.plugins.messages import get_mapped_path
 from padsum.learning.plugins.prediction import LOCAL_TIMEOUT_S, create_predictor
-from padsum.learning.plugins.preparation import prepare_job, set_partition_count
+from padsum.learning.plugins.preparation import mark_variances, prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.trainer import (
@@ -144,6 +145,9 @@ def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[P
     if get_module_name(job.trainer) == "__main__":  # No other process can import a notebook's definitions.
         plugins = [load_trainer(job.trainer, context) for context in contexts]
         return plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
+    if job.has_flower_client:
+        tensors = mark_variances(replace(contexts[0], tensors=()), partial(_SimulatedTrainer, job.trainer)).tensors
+        contexts = [replace(context, tensors=tensors) for context in contexts]
     executor = stack.enter_context(ThreadPoolExecutor(get_whole_core_count()))
     processes = [stack.enter_context(closing(_SimulatedTrainer(job.trainer, item))) for item in contexts]
     processes[0].load_plugin()  # Alone, since it may fail, or download a file that the others then find.

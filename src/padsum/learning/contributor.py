@@ -36,7 +36,7 @@ from padsum.learning.privacy.accounting import get_overlap_weight
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight, get_max_norm
 from padsum.learning.privacy.readiness import ReadinessSchedule
-from padsum.learning.progress import RoundKind
+from padsum.learning.progress import JobProgress, RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
@@ -157,7 +157,7 @@ class Contributor:
         # Whatever can raise comes first, since the time of an error is not hidden.
         if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
             self._budget.bind_patients(progress, self._dataset, self.logged_import_ids)
-        trainer = self._open_trainer(progress.job_id, progress.job)
+        trainer = self._open_trainer(progress)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
         if progress.kind == "training" and progress.job.has_center and progress.job.hospital_level == "label":
@@ -266,18 +266,23 @@ class Contributor:
                     revert()
             self._control_revert = None
 
-    def _open_trainer(self, job_id: str, job: JobSpec) -> Plugin | None:
+    def _open_trainer(self, progress: JobProgress) -> Plugin | None:
         """Each job loads the plug-in anew, since its code may have changed."""
+        job, signed_job = progress.job, progress.signed_job
         if self._given_trainer or job.has_builtin_head:
             return self._given_trainer
         context = create_context(job, self._hospital_id)
-        key = job_id, context, job.privacy.enabled
+        key = progress.job_id, context, job.privacy.enabled
         if self._plugin is None or self._plugin[0] != key:
             from padsum.learning.plugins.isolation import IsolatedTrainer
+            from padsum.learning.plugins.preparation import mark_variances
             from padsum.learning.plugins.separation import PrivateModuleTrainer, SeparatedTrainer
 
             self._plugin = None
             self._plugin_stack.close()
+            if job.has_flower_client and not (signed_job and signed_job.decode_statement().has_traced_variances):
+                timeout_s = self._settings.trainer_timeout_s
+                context = mark_variances(context, partial(IsolatedTrainer, self._settings.trainer, timeout_s=timeout_s))
             separated_type = partial(SeparatedTrainer, min_duration_s=self._settings.min_training_s or 0.0)
             private_type = PrivateModuleTrainer if job.has_module else separated_type
             trainer_type = private_type if job.privacy.enabled else IsolatedTrainer

@@ -191,9 +191,13 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.privacy.hospital_level if self.privacy.enabled else "off"
 
     @property
+    def has_flower_client(self) -> bool:
+        return self.trainer.startswith(FLOWER_PREFIX)
+
+    @property
     def has_overlapping_splits(self) -> bool:
         """Whether one budget must cover training and statistics: a Flower client trains on patients of any split."""
-        return self.privacy.enabled and self.has_data and self.trainer.startswith(FLOWER_PREFIX)
+        return self.privacy.enabled and self.has_data and self.has_flower_client
 
     @property
     def balances_classes(self) -> bool:

@@ -240,6 +240,7 @@ def create_model(
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(secrets.token_hex(8), 0, job, digest, {}, job_number=job_number)
     statement = replace(statement, has_overlap_weight=job.has_overlapping_splits or msgspec.UNSET)
+    statement = replace(statement, has_traced_variances=job.has_flower_client or msgspec.UNSET)
     if previous is None:
         return _build_first_version(sign_statement(statement, signer), parameters)
     model = _build_first_version(sign_statement(_add_earlier_jobs(statement, previous), signer), parameters)

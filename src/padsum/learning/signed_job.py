@@ -54,6 +54,8 @@ class JobStatement(msgspec.Struct, frozen=True):
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
     # Set if `job.has_overlapping_splits`, except by releases up to 0.3.0, whose uploads had their full weight.
     has_overlap_weight: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set if `job.has_flower_client`, except by releases up to 0.3.0, which guessed `TensorLayout.is_variance`.
+    has_traced_variances: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class SignedJob(msgspec.Struct, frozen=True):

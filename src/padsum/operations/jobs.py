@@ -168,7 +168,7 @@ def _select_job_table(table: Table, ignored_keys: set[str]) -> Table:
 def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[JobSpec, FloatArray | None]:
     """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
     weights, parameters = None if weights_path is None else load_weights(weights_path), None
-    job = replace(job, tensors=() if weights is None else weights.job.tensors)
+    job = replace(job, tensors=() if weights is None or job.has_flower_client else weights.job.tensors)
     if job.has_plugin:
         with open_plugin(job, job.trainer) as plugin:
             job, parameters = prepare_job(job, plugin)

@@ -1,4 +1,4 @@
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -13,7 +13,7 @@ from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.preparation import prepare_job
-from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError
+from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError, create_context
 from padsum.learning.weights import get_weights, serialize_weights
 from padsum.operations import jobs
 
@@ -244,12 +244,18 @@ def test_hospital_rectifies_the_variances_that_the_operators_file_names(context,
     assert list_rectified_indices(FitOnlyClient(), replace(context, tensors=tensors)) == [0]
 
 
-def test_positive_biases_keep_their_sign_even_if_the_initial_model_marks_them(context):
+def test_positive_biases_keep_their_sign_even_if_the_initial_model_marks_them(context, tmp_path, monkeypatch):
     client = FitOnlyClient()
     client.get_parameters = lambda config: [np.full(2, 0.1)] * 3
     assert list_rectified_indices(client, context) == []
     tensors = tuple(TensorLayout(f"arrays.{index}", (2,), is_variance=index == 2) for index in range(3))
-    assert list_rectified_indices(client, replace(context, tensors=tensors, hospital_id=None)) == []
+    model = create_model(JobSpec(trainer="flower:client:create", tensors=tensors), np.ones(6, np.float32))
+    (path := tmp_path / "model.safetensors").write_bytes(serialize_weights(get_weights(model)))
+    monkeypatch.setattr(
+        jobs, "open_plugin", lambda job, _: nullcontext(create_flower_trainer(client, create_context(job)))
+    )
+    job, _ = jobs._load_initial_parameters(model.job, path)
+    assert list_rectified_indices(client, replace(context, tensors=job.tensors)) == []
 
 
 def test_new_job_accepts_an_initial_model_with_guessed_variances(context, tmp_path):
@@ -280,3 +286,16 @@ def test_client_with_other_arrays_than_the_jobs_is_refused(context, shapes):
     assert len(load_client([(2, 1), (1,)], context).get_initial_parameters()) == 3
     with pytest.raises(TrainerError, match=r"where job\.tensors has"):
         load_client(shapes, context)
+
+
+def test_variance_is_restored_after_a_conversion_to_half_precision(context):
+    client, module = FitOnlyClient(), pytest.importorskip("torch").nn.BatchNorm1d(2)
+
+    def get_parameters(config):
+        arrays = [tensor.numpy() for tensor in module.half().state_dict().values()]
+        module.float()
+        return arrays
+
+    client.get_parameters = get_parameters
+    assert list_rectified_indices(client, context) == [3]
+    assert module.running_var.tolist() == [1, 1]

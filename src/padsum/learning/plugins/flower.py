@@ -82,8 +82,8 @@ class FlowerTrainer:
         return scores[:, None] if scores.ndim == 1 else scores
 
     def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
-        """A hospital follows `job.tensors`, as the export does. Jobs of 0.1.0 have no tensors."""
-        if context.tensors and context.hospital_id is not None:
+        """Without `context.tensors`, this searches, and may leave a sentinel in copies of the client's state."""
+        if context.tensors:
             marked_names = {layout.name for layout in context.tensors if layout.is_variance}
             return {index for index in range(len(self._templates)) if f"arrays.{index}" in marked_names}
         indices, shapes = find_named_variances(names), [template.shape for template in self._templates]

@@ -21,6 +21,7 @@ from padsum.learning.plugins.messages import (
     FeatureSumRequest,
     ForkedPredictRequest,
     GradientSumRequest,
+    ImportedSources,
     InitialParametersRequest,
     InlineArray,
     LoadRequest,
@@ -102,15 +103,20 @@ class IsolatedTrainer:
 
     A module has `timeout_s` for each batch. The process starts at the first call. Any failure ends it, because its
     state (optimizer moments, for example) may be corrupt; the next call starts a new one. `close` may be called from
-    another thread to interrupt a call.
+    another thread to interrupt a call. `sources` collects the imported source files, which every later process reuses.
     """
 
     def __init__(
-        self, import_path: str, context: TrainerContext, timeout_s: float, search_paths: tuple[str, ...] = ()
+        self,
+        import_path: str,
+        context: TrainerContext,
+        timeout_s: float,
+        search_paths: tuple[str, ...] = (),
+        sources: dict[bytes, bytes] | None = None,
     ) -> None:
         if getattr(getattr(sys.modules["__main__"], "__spec__", None), "name", "") == _WORKER_MODULE:
             raise TrainerError('its import starts a plug-in; put that call under `if __name__ == "__main__":`')
-        self._load_request = LoadRequest(import_path, context, search_paths)
+        self._load_request = LoadRequest(import_path, context, search_paths, sources={} if sources is None else sources)
         self._timeout_s = timeout_s
         self._process: _TrainerProcess | None = None
         self._call_lock = threading.Lock()
@@ -206,7 +212,7 @@ class IsolatedTrainer:
                 if request is None:
                     return np.empty(0, np.float32)
                 stage, timeout_s = method_name, call_timeout_s or self._timeout_s
-                result = _exchange_messages(process, request, timeout_s)
+                result = self._exchange_messages(process, request, timeout_s)
                 _check_shape(result, expected_shape)
                 if checks_values:
                     check_values(result, is_probability=isinstance(request, PredictRequest))
@@ -228,8 +234,22 @@ class IsolatedTrainer:
             if self._is_closed:
                 raise TrainerError("the trainer is closed")
             self._process = process = _TrainerProcess()
-        _exchange_messages(process, self._load_request, timeout_s)
+        self._exchange_messages(process, self._load_request, timeout_s)
         return process
+
+    def _exchange_messages(self, process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
+        deadline = get_monotonic_time() + timeout_s
+        send_message(process.connection, request, deadline)
+        while True:
+            match _REPLY_DECODER.decode(receive_payload(process.connection, deadline)):
+                case Progress():
+                    deadline = get_monotonic_time() + timeout_s
+                case ImportedSources(sources):
+                    self._load_request.sources.update(sources | self._load_request.sources)
+                case Failure(message, is_prediction_unsupported):
+                    raise (PredictionUnsupportedError if is_prediction_unsupported else TrainerError)(message)
+                case InlineArray() as result:
+                    return result.decode()
 
     def _kill_process(self) -> int | None:
         with self._state_lock:
@@ -250,16 +270,6 @@ def _build_random_request(parameters: FloatArray, examples: Examples) -> TrainRe
 def _copy_patients(examples: Examples) -> InlineArray:
     indices = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
     return copy_array(indices, "int32")
-
-
-def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
-    deadline = get_monotonic_time() + timeout_s
-    send_message(process.connection, request, deadline)
-    while isinstance(reply := _REPLY_DECODER.decode(receive_payload(process.connection, deadline)), Progress):
-        deadline = get_monotonic_time() + timeout_s
-    if isinstance(reply, Failure):
-        raise (PredictionUnsupportedError if reply.is_prediction_unsupported else TrainerError)(reply.message)
-    return reply.decode()
 
 
 def _check_shape(result: FloatArray, expected_shape: tuple[int, ...] | None) -> None:

@@ -87,6 +87,7 @@ class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     context: TrainerContext
     search_paths: tuple[str, ...] = ()  # If given, they replace `sys.path`.
     has_cache: bool = True
+    sources: dict[bytes, bytes] = {}  # For `module_cache.pinned_sources`.
 
 
 class InitialParametersRequest(msgspec.Struct, frozen=True, tag=True):
@@ -178,7 +179,13 @@ class Progress(msgspec.Struct, frozen=True, tag=True):
     """A module starts its next batch. It restarts the timeout, which so depends on no data set's size."""
 
 
-Reply: TypeAlias = InlineArray | Failure | Progress
+class ImportedSources(msgspec.Struct, frozen=True, tag=True):
+    """The entries that a call has added to `module_cache.pinned_sources`. It precedes the call's result."""
+
+    sources: dict[bytes, bytes]
+
+
+Reply: TypeAlias = InlineArray | Failure | Progress | ImportedSources
 
 
 def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:

@@ -1,6 +1,7 @@
-"""Makes the next import of a plug-in's own modules give current code and new globals."""
+"""Makes the next import of a plug-in's own modules give the job's code and new globals."""
 
 import importlib.util
+import os
 import sys
 import sysconfig
 from collections.abc import Mapping
@@ -13,15 +14,29 @@ from padsum.learning.plugins.loading import get_module_name
 
 _KEPT_PACKAGES: Final = sys.stdlib_module_names | {"__main__", "__mp_main__", "padsum"}
 _LIBRARY_DIRECTORY_NAMES: Final = ("site-packages", "dist-packages")
+# By path, each source file's content when a process of this job first imported it. Installed modules have no entry.
+pinned_sources: Final[dict[bytes, bytes]] = {}
 
 
 class _UncachedSourceLoader(machinery.SourceFileLoader):
     def path_stats(self, path: str) -> Mapping[str, Any]:
         """Without a file's modification time, the loader neither reads nor writes cached bytecode."""
-        is_installed = any(name in Path(path).parts for name in _LIBRARY_DIRECTORY_NAMES)
-        if is_installed or Path(path).is_relative_to(sysconfig.get_path("stdlib")):
+        if _is_installed(Path(path)):
             return super().path_stats(path)
         raise OSError(f"{path} is not installed")
+
+    def get_data(self, path: str) -> bytes:
+        content = super().get_data(path)
+        if path != self.path or _is_installed(Path(path)):
+            return content
+        if (source := pinned_sources.setdefault(os.fsencode(path), content)) != content:
+            print(f"{path} has changed; the edit applies from the next job or restart", file=sys.stderr)
+        return source
+
+
+def _is_installed(path: Path) -> bool:
+    is_library = any(name in path.parts for name in _LIBRARY_DIRECTORY_NAMES)
+    return is_library or path.is_relative_to(sysconfig.get_path("stdlib"))
 
 
 def disable_bytecode_cache() -> None:

@@ -66,7 +66,7 @@ class SeparatedTrainer:
     """
 
     def __init__(self, import_path: str, context: TrainerContext, timeout_s: float, min_duration_s: float = 0) -> None:
-        self._create_process = partial(IsolatedTrainer, import_path, context, timeout_s)
+        self._create_process = partial(IsolatedTrainer, import_path, context, timeout_s, sources={})
         self._training_process, self._prediction_process = self._create_process(), self._create_process()
         self._min_duration_s = min_duration_s
         self._executor = ThreadPoolExecutor(1, "plugin-training")

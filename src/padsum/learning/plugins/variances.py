@@ -92,11 +92,13 @@ class _SentinelWriter:
     def _write_torch_layer(self, layer: Any) -> None:
         tensor = layer.running_var.data
         if self._is_returned(np.ravel(tensor.tolist())):
+            torch, original = sys.modules["torch"], tensor.clone()
             # A tensor that was created in inference mode can be changed only in that mode.
-            assign_values = sys.modules["torch"].inference_mode()(tensor.copy_)
-            original = tensor.clone()
-            assign_values(tensor.new_tensor(_SENTINEL_VALUE))
-            self._stack.callback(assign_values, original)
+            assign_values = torch.inference_mode()(torch.Tensor.copy_)
+            assign_values(tensor, tensor.new_tensor(_SENTINEL_VALUE))
+            self._stack.callback(assign_values, tensor, original)
+            # A conversion to another type or device replaces the layer's tensor.
+            self._stack.callback(lambda: assign_values(layer.running_var.data, original))
 
     def _write_keras_model(self, model: Any) -> None:
         for variable in model.weights:

@@ -24,6 +24,7 @@ from padsum.learning.plugins.messages import (
     FeatureSumRequest,
     ForkedPredictRequest,
     GradientSumRequest,
+    ImportedSources,
     InitialParametersRequest,
     LoadRequest,
     LogitsRequest,
@@ -41,7 +42,7 @@ from padsum.learning.plugins.messages import (
     receive_payload,
     send_message,
 )
-from padsum.learning.plugins.module_cache import disable_bytecode_cache, unload_modules
+from padsum.learning.plugins.module_cache import disable_bytecode_cache, pinned_sources, unload_modules
 from padsum.learning.trainer import (
     Examples,
     GradientTrainer,
@@ -91,7 +92,8 @@ class RequestHandler:
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
-            case LoadRequest(import_path, context, search_paths, has_cache):
+            case LoadRequest(import_path, context, search_paths, has_cache, sources):
+                pinned_sources.update(sources)
                 sys.path[:] = search_paths or sys.path
                 vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
                 clear_cached_arrays()
@@ -156,8 +158,16 @@ def main() -> None:
     with socket.socket(fileno=socket_descriptor) as connection, contextlib.suppress(EOFError, ConnectionError):
         connection.set_inheritable(False)
         handler = RequestHandler(partial(send_message, connection, Progress()))
+        reported_count = 0
         while True:
-            send_message(connection, handler.handle_request(decoder.decode(receive_payload(connection))))
+            reply = handler.handle_request(decoder.decode(receive_payload(connection)))
+            # A module that only failed calls have imported can still be repaired.
+            if len(pinned_sources) > reported_count and not isinstance(reply, Failure):
+                sources = dict(list(pinned_sources.items())[reported_count:])
+                send_message(connection, ImportedSources(sources))
+                reported_count += len(sources)
+            send_message(connection, reply)
+            del reply  # It may be as large as the model.
 
 
 if __name__ == "__main__":
