@@ -157,8 +157,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
 - [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
+- [Variances that an earlier release had missed stayed negative](flower-unmarked-variances.md)
 - [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
 - [A Flower client's variances were guessed by position](flower-variances-guessed.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
@@ -234,6 +236,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
 - [`padsum plan` approved links on which the first training round never opened](plan-omitted-the-first-field.md)
 - [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
+- [A late process loaded a plug-in that was edited during its job](plugin-edited-during-a-job.md)
 - [A plug-in's global variables outlived its object](plugin-global-variables.md)
 - [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
 - [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)

@@ -38,9 +38,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
-- A plug-in that is edited during a job: its prediction process starts late, and may load newer code than training has.
-- In a running Flower job whose variances 0.3.0 did not mark, hospitals leave them negative.
-- A `get_parameters` that converts its model to half precision and back keeps the sentinel in the process of `job start`.
 - Modules with a bare `squeeze()` or a GRU fail with an error, and so does the ONNX export of an `orthogonal` layer.
 - In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
