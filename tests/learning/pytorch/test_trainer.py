@@ -385,3 +385,40 @@ def test_job_that_starts_from_a_model_without_a_fingerprint_gets_one(tmp_path, m
         lambda _: create_frozen_model("buffer", torch.eye(FEATURE_COUNT)), create_context(released_job, 0)
     )
     assert hospital.describe_model().tensors == released_job.tensors
+
+
+@pytest.mark.filterwarnings("ignore:There is a performance drop")
+@pytest.mark.parametrize("parametrization", ["orthogonal", "weight_norm", "spectral_norm"])
+def test_parametrized_layer_is_exported_with_its_current_weight(parametrization):
+    parametrize = getattr(nn.utils.parametrizations, parametrization)
+    trainer = ModuleTrainer(lambda _: build_perceptron(parametrize(nn.Linear(8, 8))), CONTEXT)
+    parameters = trainer.get_initial_parameters()
+    for offsets in np.random.default_rng(0).standard_normal((2, len(parameters)), np.float32):
+        check_export(trainer, parameters + offsets)
+
+
+@pytest.mark.parametrize(
+    ("create_model", "label_count"),
+    [
+        (lambda _: nn.Sequential(nn.Linear(FEATURE_COUNT, 1), FunctionLayer(torch.squeeze)), 1),
+        (lambda _: build_perceptron(FunctionLayer(torch.squeeze)), 3),
+        (
+            lambda _: TorchModel(
+                nn.Linear(4, 3), encoder=nn.Sequential(nn.Conv2d(1, 4, 8), FunctionLayer(torch.squeeze)), image_size=8
+            ),
+            3,
+        ),
+    ],
+    ids=["logit", "hidden layer", "encoder"],
+)
+def test_error_names_a_squeezed_batch_axis(create_model, label_count):
+    with pytest.raises(TrainerError, match="replace squeeze"):
+        ModuleTrainer(create_model, TrainerContext(FEATURE_COUNT, CONTEXT.label_names[:label_count]))
+
+
+@pytest.mark.filterwarnings("ignore:There is a performance drop")
+@pytest.mark.parametrize("layer_type", [nn.GRU, nn.LSTM, nn.RNN])
+def test_error_names_a_recurrent_layer(layer_type):
+    layers = nn.Unflatten(1, (2, 4)), layer_type(4, 8, batch_first=True), FunctionLayer(lambda pair: pair[0][:, -1])
+    with pytest.raises(TrainerError, match=rf"recurrent layer head\.2 \({layer_type.__name__}\)"):
+        ModuleTrainer(lambda _: build_perceptron(*layers), CONTEXT)

@@ -1,7 +1,7 @@
 """Refuses layers that mix the records of a batch. Under `vmap` they would see one record, and learn nothing."""
 
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Final
 
@@ -22,6 +22,25 @@ def check_normalization_layers(network: nn.Module) -> None:
                 f"the layer {name} ({type(layer).__name__}) mixes the records of a batch; "
                 "use GroupNorm or LayerNorm, or call .eval() on it to keep its pretrained statistics"
             )
+
+
+def explain_failure(network: Network, probe: Tensor) -> str | None:
+    """Return a known cause of a failure under `vmap`, for which PyTorch's own error names only shapes."""
+
+    def get_row_shape(rows: Tensor) -> tuple[int, ...] | None:
+        with suppress(IndexError, RuntimeError, TypeError, ValueError), torch.no_grad():
+            logits = network.head(network.compute_unit_features(network.run_stem(rows.clone())))
+            return tuple(logits.shape[1:]) if len(logits) == len(rows) else None
+        return None
+
+    if (shape := get_row_shape(probe)) is None:
+        return None
+    if shape != get_row_shape(probe[:1]):
+        return "it does not keep the batch axis of a single row; replace squeeze() with squeeze(dim) or flatten(1)"
+    for name, layer in network.named_modules():
+        if isinstance(layer, nn.RNNBase | nn.RNNCellBase):
+            return f"vmap does not support the recurrent layer {name} ({type(layer).__name__}); build it from nn.Linear"
+    return None
 
 
 def check_network(network: Network, run_network: Callable[[Tensor], Tensor], probe: Tensor) -> None:

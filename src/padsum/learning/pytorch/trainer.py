@@ -7,7 +7,7 @@ import math
 import secrets
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, Final, TypeVar
@@ -22,7 +22,7 @@ from torch.func import vmap
 
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
-from padsum.learning.pytorch.checks import check_network, check_normalization_layers
+from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
 from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
 from padsum.learning.pytorch.gradients import GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
@@ -92,7 +92,8 @@ class ModuleTrainer:
             self._clipper = GradientClipper(network, _sum_over_labels(model.loss), scales, stem_probe)
         except (IndexError, RuntimeError, TypeError, ValueError) as error:
             raise TrainerError(
-                f"the model fails under torch.func on random rows of shape={row_shape}: {error}"
+                f"the model fails under torch.func on random rows of shape={row_shape}: "
+                f"{explain_failure(network, self._probe) or error}"
             ) from error
         self._description = ModelDescription(layouts, len(network.center), model.image_size)
         self._parameter_count = sum(layout.size for layout in layouts)
@@ -183,7 +184,12 @@ class ModuleTrainer:
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         """Return a graph for one row, as in training. An exporter turns some uses of the batch size into constants."""
         module, probe = _WholeNetwork(self._network), (self._probe[:1],)
-        with self._load_for_inference(parameters), warnings.catch_warnings(action="ignore"), _disable_fused_attention():
+        with (
+            self._load_for_inference(parameters),
+            warnings.catch_warnings(action="ignore"),
+            _disable_fused_attention(),
+            _fold_parametrizations(module),
+        ):
             module.eval()
             if importlib.util.find_spec("onnxscript"):
                 program = torch.onnx.export(module, probe, dynamo=True, verbose=False)
@@ -275,6 +281,17 @@ def _disable_fused_attention() -> Iterator[None]:
         yield
     finally:
         torch.backends.mha.set_fastpath_enabled(was_enabled)
+
+
+@contextmanager
+def _fold_parametrizations(module: nn.Module) -> Iterator[None]:
+    """Make each parametrized tensor a constant, since operators such as those of `orthogonal` have no ONNX form."""
+    with ExitStack() as stack:
+        for layer in module.modules():
+            if isinstance(layer, nn.utils.parametrize.ParametrizationList):
+                vars(layer)["forward"] = layer().detach().clone
+                stack.callback(vars(layer).pop, "forward")
+        yield
 
 
 def _sum_over_labels(loss: Any) -> Any:
