@@ -21,5 +21,4 @@ DICOM file, and GDCM then aborted the process on the original stream; it now get
 A further test found the same refusal for an incomplete ICC profile and for zeros between header segments. The header is now rebuilt without either.
 [Padding before the end marker](jpeg-padding-refused.md) was refused too.
 
-**Still open.** A CMYK file with subsampling is refused, since TurboJPEG cannot describe its layout and Pillow has no strict mode
-(`test_subsampled_cmyk_jpeg_is_read`).
+So were [unusual color layouts](jpeg-subsampling-refused.md).

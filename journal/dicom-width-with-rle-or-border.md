@@ -9,10 +9,9 @@ Refusing every such length was rejected: 512 bytes of padding behind 512 rows ar
 
 **Cost.** One more pass over an RLE segment's codes.
 
-**Still open.** A file with a wrong width, a black border and padding as well passes. Comparing every possible width could refuse valid noisy images.
-A file with [`Rows` and `Columns` swapped](dicom-rows-and-columns-swapped.md) passes too.
+**Later.** A wrong width with both a black border and padding passed until the [check for swapped `Rows` and `Columns`](dicom-rows-and-columns-swapped.md).
 
 **JPEG 2000** data with a zeroed page of 4,096 bytes is decoded without a warning by both GDCM and Pillow. The manual now says so.
 
 **Tests.** `test_wrong_dicom_size_is_refused_despite_a_black_border`, `test_dicom_padding_of_the_size_of_whole_columns_changes_nothing`,
-and the expected failure `test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding`.
+and `test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding`.

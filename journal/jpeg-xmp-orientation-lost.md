@@ -6,6 +6,6 @@
 
 **Fix.** The attempt is undone. A longer list was rejected, since nothing proves it complete.
 
-**Cost.** Files with harmless gaps are refused again.
+**Cost.** Files with a harmless gap behind metadata are refused again.
 
 **Test.** `test_xmp_orientation_behind_a_damaged_marker_or_length_is_not_skipped`.

@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 import pydicom
 import pytest
-from PIL import Image
+from PIL import Image, ImageOps
 from pydicom.data import get_testdata_file
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit, JPEGExtended12Bit, JPEGLosslessSV1, RLELossless
@@ -18,6 +18,7 @@ from padsum.api.prediction import find_files
 from padsum.datasets.backbones.backbone import BackboneError
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.dataset import DataError
+from padsum.datasets.dicom_size import check_pixel_data_size
 from padsum.datasets.images import decode_image
 from padsum.datasets.importer import CACHE_NAME, check_source, import_dataset
 from padsum.datasets.jpeg import read_frame_shape
@@ -316,7 +317,6 @@ def test_padding_hides_no_zeroed_jpeg_data(zeroed_range):
         decode_image(bytes(data) + bytes(64) + b"\xff\xd9", 96)
 
 
-@pytest.mark.xfail(reason="TurboJPEG has no name for this subsampling", raises=ImageError, strict=True)
 def test_subsampled_cmyk_jpeg_is_read():
     Image.fromarray(PIXELS).convert("CMYK").save(file := io.BytesIO(), "JPEG", subsampling=2)
     assert decode_image(file.getvalue(), 96).pixels.shape == (96, 96)
@@ -570,7 +570,6 @@ def test_wrong_dicom_size_is_refused_despite_a_black_border(is_rle, elements):
         decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), is_rle, **elements), 96)
 
 
-@pytest.mark.xfail(strict=True, reason="with padding, the length of the pixel data gives no width to compare")
 def test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding():
     with pytest.raises(ImageError):
         decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), False, bytes(100), Columns=317), 96)
@@ -583,14 +582,12 @@ def test_dicom_padding_of_the_size_of_whole_columns_changes_nothing(is_rle, byte
     np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
 
 
-@pytest.mark.xfail(strict=True, reason="swapping Rows and Columns keeps the length of the pixel data")
 @pytest.mark.parametrize("is_rle", [False, True])
 def test_dicom_file_with_swapped_rows_and_columns_is_refused(is_rle):
     with pytest.raises(ImageError):
         decode_image(rewrite_dicom(PIXELS, is_rle, Rows=320, Columns=400), 96)
 
 
-@pytest.mark.xfail(strict=True, raises=ImageError, reason="a gap may be a damaged segment that holds the orientation")
 @pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
 @pytest.mark.parametrize("gap", [b"ab", b"vendor\xff\0 text\xff"])
 def test_bytes_between_jpeg_segments_change_nothing(encode_file, gap):
@@ -680,3 +677,56 @@ def test_error_for_an_ambiguous_column_names_the_option_that_resolves_it(read_ta
     with pytest.raises(DataError, match="--findings-column"):
         read_table(table, label_names=("pneumonia",))
     assert read_table(table, label_names=("pneumonia",), findings_column="diagnosis") == [[1], [0]]
+
+
+@pytest.mark.parametrize(
+    "pixels",
+    [
+        np.random.default_rng(0).integers(0, 256, (60, 200)),
+        np.arange(60)[:, None].repeat(200, axis=1),
+        PIXELS[:60] // 4 + 128 * (np.arange(60)[:, None] % 2),
+        np.asarray(Image.fromarray(PIXELS).rotate(45))[:321],
+        PIXELS[:1],
+        PIXELS[:, :1],
+    ],
+    ids=["noise", "vertical ramp", "grid lines", "rotated", "one row", "one column"],
+)
+@pytest.mark.parametrize("padding", [b"", bytes(2000)], ids=["exact", "padded"])
+def test_valid_dicom_pixels_do_not_count_as_sheared(pixels, padding):
+    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(np.uint8(pixels), False, padding))))
+
+
+@pytest.mark.xfail(strict=True, reason="noise dominates the difference between rows at every width")
+def test_noisy_dicom_file_with_swapped_rows_and_columns_is_refused():
+    pixels = PIXELS[:321] // 2 + np.random.default_rng(0).integers(0, 64, (321, 320), np.uint8)
+    with pytest.raises(ImageError):
+        decode_image(rewrite_dicom(pixels, False, Rows=320, Columns=321), 96)
+
+
+def encode_cmyk_jpeg(**options):
+    Image.fromarray(PIXELS[:391, :313]).convert("CMYK").save(file := io.BytesIO(), "JPEG", subsampling=2, **options)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize(
+    "options", [{"quality": 100}, {"optimize": True}, {"restart_marker_blocks": 7}, {"xmp": b'tiff:Orientation="6"'}]
+)
+def test_subsampled_cmyk_jpeg_has_pillows_pixels_unless_damaged(options):
+    stream = encode_cmyk_jpeg(**options)
+    expected = encode_image(np.asarray(ImageOps.exif_transpose(Image.open(io.BytesIO(stream))).convert("L")))
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in (stream, expected)))
+    for damaged in (stream[:4096] + bytes(4096) + stream[8192:], stream[:2000] + stream[3000:], stream[:-100]):
+        with pytest.raises(ImageError, match="Corrupt JPEG data"):
+            decode_image(damaged, 96)
+
+
+@pytest.mark.xfail(strict=True, raises=ImageError, reason="check_sequential_scan reads no progressive scans")
+def test_progressive_subsampled_cmyk_jpeg_is_read():
+    decode_image(encode_cmyk_jpeg(progressive=True), 96)
+
+
+@pytest.mark.xfail(strict=True, raises=ImageError, reason="the gap may be part of a segment that holds the orientation")
+@pytest.mark.parametrize(("gap", "xmp"), [(b"a" * 16, b""), (b"ab", b"<x/>")])
+def test_long_gap_or_gap_behind_jpeg_metadata_is_skipped(gap, xmp):
+    Image.fromarray(PIXELS).save(file := io.BytesIO(), "JPEG", xmp=xmp)
+    decode_image(file.getvalue().replace(b"\xff\xdb", gap + b"\xff\xdb", 1), 96)

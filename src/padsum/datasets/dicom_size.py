@@ -1,10 +1,12 @@
 """The size check for uncompressed and RLE pixel data, whose excess pydicom takes for padding."""
 
+import math
 import struct
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 import pydicom
+from numpy.typing import NDArray
 from pydicom.encaps import generate_frames
 from pydicom.pixels.utils import get_expected_length, pixel_array
 from pydicom.uid import RLELossless
@@ -14,6 +16,9 @@ from padsum.datasets.pixels import ImageError, check_pixel_count
 _RLE_HEADER: Final = struct.Struct("<3I")  # The segment count and the first two offsets.
 _RLE_NO_OPERATION: Final = 128
 _MAX_SAMPLE_COUNT: Final = 2**20
+_SHEAR_SAMPLE_COUNT: Final = 2**15
+_MAX_DIFFERENCE_RATIO: Final = 0.8  # Valid images had at least 1 (journal/dicom-rows-and-columns-swapped.md).
+_MIN_STANDARD_ERRORS: Final = 6
 
 
 def check_pixel_data_size(dicom: pydicom.Dataset) -> None:
@@ -30,6 +35,39 @@ def check_pixel_data_size(dicom: pydicom.Dataset) -> None:
     width, remainder = divmod(pixel_count, rows)  # One byte may pad the data to an even length.
     if has_excess or (width > columns and remainder <= 1 and _is_smoother_at_width(dicom, width)):
         raise ImageError(f"the DICOM file has more pixel data than Rows={rows} and Columns={columns} allow")
+    # Rows and Columns may be swapped, or some of the trailing zeros may be a black border.
+    widths = {rows, *range(columns, min(width, 2 * columns) + 1)} - {columns}
+    if widths and (true_width := _find_true_width(pixel_array(dicom, raw=True), sorted(widths))):
+        raise ImageError(
+            f"the DICOM file has Rows={rows} and Columns={columns}, but its pixels form rows of width={true_width}"
+        )
+
+
+def _find_true_width(pixels: NDArray[Any], widths: list[int]) -> int | None:
+    """Return the one of `widths` at which adjacent rows agree clearly better, in their values and in their slopes.
+
+    The slopes keep a valid image with horizontal stripes from being refused.
+    """
+    values = pixels.reshape(pixels.shape[0] * pixels.shape[1], -1)[:, 0]
+    stated_width = pixels.shape[1]
+    if (index_count := len(values) - max(stated_width, *widths) - 1) <= 0:
+        return None
+    indices = np.random.default_rng(0).choice(index_count, min(index_count, _SHEAR_SAMPLE_COUNT), replace=False)
+
+    def compute_differences(start: int, end: int) -> NDArray[np.float64]:
+        return np.subtract(values[indices + end], values[indices + start], dtype=np.float64)
+
+    def sum_differences(width: int) -> float:
+        return float(np.abs(compute_differences(0, width)).sum())
+
+    def correlate_slopes(width: int) -> float:
+        return abs(float(np.sign(compute_differences(0, 1) * compute_differences(width, width + 1)).sum()))
+
+    best_width = min(widths, key=sum_differences)
+    if sum_differences(best_width) >= _MAX_DIFFERENCE_RATIO * sum_differences(stated_width):
+        return None
+    gain = correlate_slopes(best_width) - correlate_slopes(stated_width)
+    return best_width if gain > _MIN_STANDARD_ERRORS * math.sqrt(len(indices)) else None
 
 
 def _is_smoother_at_width(dicom: pydicom.Dataset, width: int) -> bool:

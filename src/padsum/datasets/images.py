@@ -142,10 +142,11 @@ def _check_pixel_chunks(content: bytes) -> None:
 
 
 def _decode_jpeg(content: bytes, header: Image.Image, image_size: int) -> Image.Image:
-    """Pillow ignores libjpeg's reports of corrupt data, so it supplies only the scale and the orientation."""
+    """Pillow ignores libjpeg's reports of corrupt data, so it decodes only a stream that `decode_jpeg` has checked."""
     header.draft("L", (image_size * REDUCING_GAP, image_size * REDUCING_GAP))
     mode, color_space, raw_mode = ("CMYK", "CMYK", "CMYK;I") if header.mode == "CMYK" else ("L", "GRAY", "L")
-    pixels = decode_jpeg(content, color_space, *header.size)
+    if (pixels := decode_jpeg(content, color_space, *header.size)) is None:
+        return header
     image = Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels, "raw", raw_mode)
     image.getexif()[ExifTags.Base.Orientation] = header.getexif().get(ExifTags.Base.Orientation, 1)
     return image

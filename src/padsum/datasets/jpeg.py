@@ -10,6 +10,8 @@ import numpy as np
 import simplejpeg
 from numpy.typing import NDArray
 
+from padsum.datasets.jpeg_scan import SEQUENTIAL_FRAME_MARKERS, check_sequential_scan
+
 _MARKER_PREFIX: Final = 0xFF
 _START_OF_IMAGE: Final = b"\xff\xd8"
 _END_OF_IMAGE: Final = b"\xff\xd9"
@@ -17,27 +19,40 @@ _PADDING_BYTES: Final = b"\0\xff"
 _MAX_AMBIGUOUS_BYTES: Final = 4  # So many bytes of the last codes may look like padding.
 _SEGMENT_HEADER: Final = struct.Struct(">BBH")
 _SEGMENT_PATTERN: Final = re.compile(rb"[\0\xff]*\xff([^\0\xff])(..)", re.DOTALL)  # Padding, marker and length.
+# A gap is shorter than any segment that sets the orientation or the color space. The shortest, Adobe's, has 16 bytes.
+_GAP_PATTERN: Final = re.compile(rb".{1,15}?\xff([^\0\xff])(..)", re.DOTALL)  # Any bytes, marker and length.
 _APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
 _APP0_MARKER: Final = 0xE0
 _ICC_PROFILE_MARKER: Final = 0xE2
 _LOSSLESS_FRAME_MARKER: Final = 0xC3
-_SEQUENTIAL_FRAME_MARKERS: Final = (0xC0, 0xC1)
 _FRAME_MARKERS: Final = {*range(0xC0, 0xD0), 0xF7} - {0xC4, 0xC8, 0xCC}
 _FRAME_HEADER: Final = struct.Struct(">xHHB")
 _SCAN_MARKER: Final = 0xDA
+_COMMENT_MARKER: Final = 0xFE
+_TABLE_MARKERS: Final = (0xC4, 0xDB, 0xDD)
+_JFIF_LENGTH: Final = 14  # Without a thumbnail.
 _JFIF_IDENTIFIER: Final = b"JFIF\0"
 _SEQUENTIAL_SCAN_PARAMETERS: Final = bytes((0, 63, 0))  # Ss, Se, and Ah with Al (ITU-T T.81, table B.3).
 
 _Segment = tuple[int, bytearray]  # The marker and its parameters.
 
 
-def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int) -> NDArray[np.uint8]:
-    """Zeros before the end marker are padding if the image is complete without them. Zeroed data leaves it short."""
+def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int) -> NDArray[np.uint8] | None:
+    """Return None for an intact stream with a subsampling that TurboJPEG does not support.
 
-    def decode_strictly(data: bytes) -> NDArray[np.uint8]:
-        pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(
-            reset_unused_fields(data), color_space, min_height=min_height, min_width=min_width, strict=True
-        )
+    Zeros before the end marker are padding if the image is complete without them. Zeroed data leaves it short.
+    """
+
+    def decode_strictly(data: bytes) -> NDArray[np.uint8] | None:
+        try:
+            pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(
+                reset_unused_fields(data), color_space, min_height=min_height, min_width=min_width, strict=True
+            )
+        except ValueError as error:
+            if "determine subsampling" not in str(error):
+                raise
+            check_sequential_scan(*_split_header(data))
+            return None
         return pixels
 
     try:
@@ -73,7 +88,7 @@ def check_entropy_coding(stream: bytes) -> None:
 def reset_unused_fields(stream: bytes) -> bytes:
     """Drop or reset the parts of the header that no pixel depends on, since libjpeg warns of nonstandard ones."""
     segments, scan_data = _split_header(stream)
-    is_sequential = any(marker in _SEQUENTIAL_FRAME_MARKERS for marker, _ in segments)
+    is_sequential = any(marker in SEQUENTIAL_FRAME_MARKERS for marker, _ in segments)
     for marker, parameters in segments:
         if marker == _APP0_MARKER and parameters[:-1].startswith(_JFIF_IDENTIFIER):
             parameters[len(_JFIF_IDENTIFIER)] = 1  # The major version.
@@ -103,8 +118,21 @@ def _join_stream(segments: list[_Segment], scan_data: bytes) -> bytes:
 
 def _iterate_segments(stream: bytes) -> Iterator[tuple[int, int, int]]:
     """Yield the marker and the range of the parameters of each complete segment, up to the first scan's header."""
-    offset, marker = len(_START_OF_IMAGE), 0
-    while marker != _SCAN_MARKER and (match := _SEGMENT_PATTERN.match(stream, offset)):
+    offset, marker, allows_gap = len(_START_OF_IMAGE), 0, False
+    while marker != _SCAN_MARKER:
+        match = _SEGMENT_PATTERN.match(stream, offset) or (_GAP_PATTERN.match(stream, offset) if allows_gap else None)
+        if match is None:
+            return
         marker, offset = ord(match[1]), match.start(2) + int.from_bytes(match[2])
+        allows_gap = _has_verifiable_length(marker, stream[match.end() : offset])
         if offset <= len(stream):
             yield marker, match.end(), offset
+
+
+def _has_verifiable_length(marker: int, parameters: bytes) -> bool:
+    """Behind a segment with a damaged length, a gap could be the rest of a segment that holds the orientation."""
+    if marker == _APP0_MARKER:
+        return parameters.startswith(_JFIF_IDENTIFIER) and len(parameters) == _JFIF_LENGTH
+    if marker == _COMMENT_MARKER:
+        return _MARKER_PREFIX not in parameters  # It overlaps no other segment.
+    return marker in _FRAME_MARKERS or marker in _TABLE_MARKERS  # libjpeg compares their length with their content.
