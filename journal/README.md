@@ -131,7 +131,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
-- [A DICOM file with `Rows` and `Columns` swapped is imported sheared](dicom-rows-and-columns-swapped.md)
+- [A DICOM file with `Rows` and `Columns` swapped was imported sheared](dicom-rows-and-columns-swapped.md)
 - [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
@@ -187,9 +187,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
-- [JPEG data with bytes between its header segments is refused](jpeg-header-gap-refused.md)
+- [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
 - [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
+- [JPEG data with unusual subsampling was refused](jpeg-subsampling-refused.md)
 - [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
@@ -208,6 +209,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
+- [Errors for `squeeze()` and recurrent layers named no cause](module-errors-without-a-cause.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
 - [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
 - [A module without any gradient finished its job as a success](module-without-gradient.md)
@@ -227,6 +229,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
 - [An operator's own certificate expired without a warning](operator-certificate-expired-silently.md)
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
+- [A module with an `orthogonal` layer trained, but had no ONNX export](orthogonal-layer-export.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [PadChest's own table was refused](padchest-table-refused.md)
 - [Patients were merged, or counted twice](patient-identity.md)

@@ -38,7 +38,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
-- Modules with a bare `squeeze()` or a GRU fail with an error, and so does the ONNX export of an `orthogonal` layer.
 - In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
 **Not covered by any recorded history:** power failures, hung reads, clock jumps, large models, the graph scheme, exhausted inodes, and 100 hospitals or more.
