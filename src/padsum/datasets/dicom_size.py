@@ -55,7 +55,7 @@ def _find_true_width(pixels: NDArray[Any], widths: list[int]) -> int | None:
     indices = np.random.default_rng(0).choice(index_count, min(index_count, _SHEAR_SAMPLE_COUNT), replace=False)
 
     def compute_differences(start: int, end: int) -> NDArray[np.float64]:
-        return np.subtract(values[indices + end], values[indices + start], dtype=np.float64)
+        return np.asarray(values[indices + end], np.float64) - np.asarray(values[indices + start], np.float64)
 
     def sum_differences(width: int) -> float:
         return float(np.abs(compute_differences(0, width)).sum())
