@@ -1,3 +1,4 @@
+import sys
 from contextlib import closing, nullcontext
 from dataclasses import replace
 from functools import partial
@@ -299,3 +300,54 @@ def test_variance_is_restored_after_a_conversion_to_half_precision(context):
     client.get_parameters = get_parameters
     assert list_rectified_indices(client, context) == [3]
     assert module.running_var.tolist() == [1, 1]
+
+
+class DecayingClient(NumPyClient):
+    step = 1.0
+
+    def get_parameters(self, config):
+        return [np.zeros(1)]
+
+    def fit(self, parameters, config):
+        self.step /= 2
+        return [parameters[0] + self.step], 1, {}
+
+
+@pytest.mark.parametrize(
+    ("target", "expected_steps"),
+    [
+        (lambda context: DecayingClient().to_client(), [0.5, 0.5]),
+        (lambda cid: DecayingClient(), [0.5, 0.5]),
+        (DecayingClient, [0.5, 0.25]),
+    ],
+    ids=["context", "cid", "class"],
+)
+def test_client_function_is_called_for_each_fit(context, target, expected_steps):
+    trainer = create_flower_trainer(target, context)
+    assert [trainer.train(np.zeros(1, np.float32), EXAMPLES, 0).item() for _ in range(2)] == expected_steps
+
+
+def test_context_state_outlives_each_client(context):
+    states = []
+    trainer = create_flower_trainer(lambda context: states.append(context.state) or DecayingClient(), context)
+    trainer.train(np.zeros(1, np.float32), EXAMPLES, 0)
+    assert states[0] is states[1]
+
+
+def test_keras_weight_that_is_only_named_variance_keeps_its_sign(context, monkeypatch):
+    class Model:
+        def __init__(self):
+            self.normalization, other = BatchNormalization(1), BatchNormalization(-1)
+            self.weights = [vars(other).pop("moving_variance"), self.normalization.moving_variance]
+            self.weights[0].name, self.weights[1].name = "variance", "moving_variance"
+
+        def _flatten_layers(self):
+            return [self, self.normalization]
+
+        def get_weights(self):
+            return [variable.numpy().copy() for variable in self.weights]
+
+    monkeypatch.setitem(sys.modules, "keras", SimpleNamespace(layers=SimpleNamespace(Layer=Model)))
+    client = FitOnlyClient()
+    client.get_parameters = lambda config: Model().get_weights()
+    assert list_rectified_indices(client, context) == [1]

@@ -1,7 +1,9 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
 import inspect
+from collections.abc import Callable
 from contextlib import suppress
+from functools import cache, partial
 from itertools import zip_longest
 from typing import Any, Final
 
@@ -33,11 +35,11 @@ class FlowerTrainer:
     need a subclass with the additional method `predict(arrays, features)`.
     """
 
-    def __init__(self, client: NumPyClient, context: TrainerContext) -> None:
-        self._client = client
+    def __init__(self, get_client: Callable[[], Any], context: TrainerContext) -> None:
+        self._get_client = get_client
+        self._client = _unwrap_client(get_client())
         self._config: dict[str, bool | bytes | float | int | str] = dict(context.options)
-        self._predict = getattr(client, "predict", None)
-        names, arrays = _get_initial_arrays(client, context)
+        names, arrays = _get_initial_arrays(self._client, context)
         self._templates = [np.array(array) for array in arrays]
         if not any(map(_is_trained, self._templates)):
             raise TrainerError(
@@ -67,6 +69,8 @@ class FlowerTrainer:
         return self._initial_parameters
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
+        vars(self).pop("_client", None)  # Two clients may not fit into a GPU's memory.
+        self._client = _unwrap_client(self._get_client())
         arrays, _, _ = self._client.fit(self._restore_arrays(parameters), dict(self._config))
         flat_parameters = self._flatten_arrays(arrays)
         self._templates = [
@@ -76,9 +80,9 @@ class FlowerTrainer:
         return flat_parameters
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
-        if self._predict is None:
+        if (predict := getattr(self._client, "predict", None)) is None:
             raise PredictionUnsupportedError("the Flower client has no predict(arrays, features)")
-        scores = np.asarray(self._predict(self._restore_arrays(parameters), features), np.float32)
+        scores = np.asarray(predict(self._restore_arrays(parameters), features), np.float32)
         return scores[:, None] if scores.ndim == 1 else scores
 
     def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
@@ -122,27 +126,32 @@ def create_flower_trainer(target: Any, context: TrainerContext) -> FlowerTrainer
     """Wrap a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client object."""
     if isinstance(target, ClientApp):
         raise TrainerError("the import path names a ClientApp; name its client_fn instead")
-    client = _call_client_function(target, context) if callable(target) else target
+    return FlowerTrainer(_bind_client_function(target, context) if callable(target) else lambda: target, context)
+
+
+def _unwrap_client(client: Any) -> NumPyClient:
     client = getattr(client, "numpy_client", client)  # What NumPyClient.to_client() wraps.
     if not isinstance(client, NumPyClient):
         raise TrainerError(f"expected a Flower NumPyClient, but got a {type(client).__name__}")
-    return FlowerTrainer(client, context)
+    return client
 
 
-def _call_client_function(function: Any, context: TrainerContext) -> Any:
+def _bind_client_function(function: Any, context: TrainerContext) -> Callable[[], Any]:
+    """As under Flower, a `client_fn` creates a client for each `fit`, with one Context. Any other client is reused."""
     parameters = inspect.signature(function).parameters.values()
     required = [item for item in parameters if item.default is item.empty and item.kind < item.VAR_POSITIONAL]
     if not required:
-        return function()
+        return cache(function)
     partition_id = context.hospital_id or 0
     if required[0].name in ("cid", "client_id") or required[0].annotation in (str, "str"):
-        return function(str(partition_id))
+        return partial(function, str(partition_id))
     # `padsum job start` puts num-partitions into the options. A guess at a hospital would make partitions overlap.
     defaults = {"num-partitions": 1} if context.hospital_id is None else {}
     node_config = {**defaults, **context.options, "partition-id": partition_id}
     run_config = dict(context.options)
-    return function(
-        Context(run_id=0, node_id=partition_id, node_config=node_config, state=RecordDict(), run_config=run_config)
+    return partial(
+        function,
+        Context(run_id=0, node_id=partition_id, node_config=node_config, state=RecordDict(), run_config=run_config),
     )
 
 

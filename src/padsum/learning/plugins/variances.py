@@ -34,7 +34,7 @@ def trace_variances(get_arrays: Callable[[], list[NDArray[Any]]], templates: lis
             )
         views = get_arrays()
         writer = _SentinelWriter(views, stack)
-        writer.write_existing_layers()
+        writer.write_layers(gc.get_objects())
         writer.patch_state_getters()
         return {
             index
@@ -52,8 +52,7 @@ class _SentinelWriter:
         self._arrays = [np.asarray(array).flatten() for array in arrays]
         self._stack = stack
 
-    def write_existing_layers(self) -> None:
-        objects = gc.get_objects()
+    def write_layers(self, objects: list[Any]) -> None:
         writers = {kind: self._select_writers(kind) for kind in set(map(type, objects))}
         for item in objects:
             for write_sentinel in writers[type(item)]:
@@ -101,9 +100,7 @@ class _SentinelWriter:
             self._stack.callback(lambda: assign_values(layer.running_var.data, original))
 
     def _write_keras_model(self, model: Any) -> None:
-        for variable in model.weights:
-            if _NAME_PATTERN.search(variable.name):
-                self._write_keras_variable(variable)
+        self.write_layers(list(model._flatten_layers()))  # No public method lists nested layers.
 
     def _write_keras_variable(self, variable: Any) -> None:
         original = np.array(variable.numpy())
