@@ -155,6 +155,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
+- [One Flower client served a whole job](flower-client-reused.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
 - [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
@@ -163,6 +164,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Variances that an earlier release had missed stayed negative](flower-unmarked-variances.md)
 - [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
 - [A Flower client's variances were guessed by position](flower-variances-guessed.md)
+- [A trainable Keras weight named `variance` lost its sign](flower-weight-named-variance.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
 - [Longer forked logs hid the advice for a damaged segment](forked-log-hid-a-damaged-segment.md)
