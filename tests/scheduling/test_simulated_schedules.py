@@ -309,3 +309,14 @@ def test_pool_per_direction_costs_little_on_uneven_links_with_outages():
 def test_graph_scheme_draws_only_what_the_sending_direction_holds():
     simulation = simulate(Environment(create_rates(12), has_split_pools=True), 200, scheme="graph")
     assert len(simulation.rounds) >= 4
+
+
+@pytest.mark.parametrize(("hub_count", "expected_sizes"), [(9, set()), (10, {11}), (11, {12}), (12, {16})])
+def test_graph_is_complete_if_fewer_hubs_than_its_degree_remain(hub_count, expected_sizes):
+    rates = create_rates(16, rate=200_000)
+    rates[hub_count:, hub_count:] = 0
+
+    simulation = simulate(Environment(rates, hub_count=hub_count), 40, scheme="graph", graph_degree=12)
+
+    assert {len(simulated.participant_ids) for simulated in simulation.rounds} == expected_sizes
+    assert not expected_sizes or count_inclusions(simulation).all()

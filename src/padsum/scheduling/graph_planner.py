@@ -51,11 +51,13 @@ class GraphPlanner:
 
         supply = convert_to_pads(network.supply / (1 + network.is_split))
         is_complete = not 0 < self._degree < len(ready) - 1
+        if not is_complete:
+            members, period_s = self._choose_sparse_members(supply)
+            # With fewer hubs than the degree, the hubs and one other hospital still form a complete graph.
+            is_complete = math.isinf(period_s)
         if is_complete:
             exclusion_counts = np.array([self._exclusion_counts[i] for i in hospital_ids.tolist()])
             members, period_s = self._choose_clique(supply, exclusion_counts)
-        else:
-            members, period_s = self._choose_sparse_members(supply)
         if math.isinf(period_s):
             return Proposal(None, period_s, pad_bytes)
 
@@ -78,7 +80,7 @@ class GraphPlanner:
         """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time."""
         delays = 1 / np.maximum(supply, 1e-30)
         np.fill_diagonal(delays, 0)
-        is_overdue = exclusion_counts >= MAX_EXCLUSION_COUNT
+        overdue_counts = exclusion_counts * (exclusion_counts >= MAX_EXCLUSION_COUNT)
         members = np.arange(len(supply))
         best_members, best_period_s, best_value = members, math.inf, 0.0
         slowest_peers, max_supply = delays.argmax(axis=1), supply.max()
@@ -91,7 +93,7 @@ class GraphPlanner:
             value = len(members) ** SIZE_EXPONENT / period_s
             if value > best_value and period_s < 1e29:
                 best_members, best_period_s, best_value = members, period_s, value
-            removed = max(first, second, key=lambda node: (not is_overdue[node], delays[node].sum()))
+            removed = max(first, second, key=lambda node: (-overdue_counts[node], delays[node].sum()))
             delays[removed] = delays[:, removed] = 0
             members = members[members != removed]
             affected = members[slowest_peers[members] == removed]
