@@ -267,7 +267,9 @@ def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | No
 
 
 def get_min_rounds(progress: JobProgress, job: JobSpec) -> int:
-    """Return `JobProgress.min_rounds` after an update to `job`."""
+    """Return `JobProgress.min_rounds` after an update to `job`. A new signature alone keeps the schedule."""
+    if has_settings(progress, job):
+        return job.rounds
     return replace(progress, job=job, format_version=FORMAT_VERSION).min_rounds
 
 
@@ -330,7 +332,11 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
         raise ConfigError(f"job.rounds={job.rounds} does not exceed the {progress.round_count} rounds already saved")
     if job.rounds < (min_rounds := get_min_rounds(progress, job)):
         raise ConfigError(f"job.rounds={job.rounds} leaves no room for the final rounds, which need {min_rounds}")
-    if job.privacy.enabled and calibrate_budget(job.privacy) <= max(progress.spent_costs.values(), default=0):
+    spent_cost, privacy = max(progress.spent_costs.values(), default=0.0), progress.job.privacy
+    if progress.started_in_format1 and (job.privacy.epsilon, job.privacy.delta) == (privacy.epsilon, privacy.delta):
+        # In format 1, a few abandoned evaluations exhaust the validation budget, which training does not need.
+        spent_cost = progress.spent_costs.get("train", 0.0)
+    if job.privacy.enabled and calibrate_budget(job.privacy) <= spent_cost:
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 
 
