@@ -1,6 +1,7 @@
 """A site's ledger lacks a job without privacy, as after its loss or an upgrade."""
 
 import shutil
+from contextlib import suppress
 from unittest import mock
 
 import msgspec
@@ -11,11 +12,12 @@ from padsum.hospital.model_store import list_model_paths, write_model
 from padsum.hospital.sent_log import FORMAT_VERSION, SENT_LOG_FILE_NAME, SentRecord, SentTotals, append_record
 from padsum.hospital.status import DaemonStatus, build_site_status
 from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
+from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
-from tests.support.learning import NO_PRIVACY, build_contributor, build_job, save_round
+from tests.support.learning import NO_PRIVACY, build_contributor, build_job, convert_to_format, save_round
 
 
 def store_job(config, privacy=NO_PRIVACY, kind="update"):
@@ -28,6 +30,14 @@ def store_job(config, privacy=NO_PRIVACY, kind="update"):
 
 def count_unprotected_jobs(config, daemon_state):
     return build_site_status(config, DaemonStatus(), daemon_state).unprotected_job_count
+
+
+def count_restored_jobs(config, model):
+    contributor = build_contributor(config.data_directory)
+    with suppress(JobRefusedError):
+        contributor.check_job(model, 0)
+    contributor.close()
+    return count_unprotected_jobs(config, "stopped")
 
 
 def test_stopped_site_counts_only_the_jobs_without_privacy_that_have_its_updates(config):
@@ -63,14 +73,22 @@ def test_next_job_without_privacy_keeps_a_restored_one_that_is_not_yet_stored(co
     assert count_unprotected_jobs(config, "running") == 2
 
 
-@pytest.mark.xfail(
-    reason="no model lists the participants of a job without privacy", strict=True, raises=AssertionError
+@pytest.mark.parametrize("later_job_count", [0, 1, 2])
+@pytest.mark.parametrize(
+    ("privacy", "listed_id", "expected_count"), [(NO_PRIVACY, 0, 1), (NO_PRIVACY, 1, 0), (PrivacySettings(), 0, 0)]
 )
-def test_site_with_an_empty_disk_counts_an_earlier_job_without_privacy(config):
-    model = save_round(store_job(config), 1, (0,))
+def test_site_with_an_empty_disk_counts_an_earlier_job_without_privacy(
+    config, later_job_count, privacy, listed_id, expected_count
+):
+    model = save_round(store_job(config, privacy), 1, (listed_id,))
     shutil.rmtree(config.data_directory)
     config.data_directory.mkdir()
-    contributor = build_contributor(config.data_directory)
-    contributor.check_job(create_model(build_job(), previous=model.progress), 0)
-    contributor.close()
-    assert count_unprotected_jobs(config, "stopped") == 1
+    for _ in range(later_job_count):
+        model = create_model(build_job(), previous=model.progress)
+    assert count_restored_jobs(config, model) == expected_count
+
+
+@pytest.mark.xfail(reason="format 3 lists no participants of a job without privacy", strict=True, raises=AssertionError)
+def test_site_with_an_empty_disk_counts_such_a_job_of_an_earlier_release(config):
+    model = save_round(convert_to_format(create_model(build_job(privacy=NO_PRIVACY)), 3), 1, (0,))
+    assert count_restored_jobs(config, create_model(build_job(), previous=model.progress)) == 1

@@ -15,6 +15,7 @@ from padsum.config.site import (
     read_versioned_file,
 )
 from padsum.errors import ConfigError
+from padsum.hospital.additive_jobs import restore_summed_costs
 from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
 from padsum.hospital.sent_log import read_totals
 from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
@@ -130,6 +131,7 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
     if daemon_state != "running":
         restore_unprotected_jobs(ledger, config.data_directory)
+        restore_summed_costs(ledger, config)
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:
         job_cost = ledger.list_highest_costs().get(job.job_id, 0.0)

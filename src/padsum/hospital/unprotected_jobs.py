@@ -22,4 +22,4 @@ def restore_unprotected_jobs(ledger: PrivacyLedger, data_directory: Path) -> Non
         for record in takewhile(lambda _: job_ids, iterate_records(data_directory)):
             if record is not None and record.kind == "update" and record.job_id in job_ids:
                 job_ids.remove(record.job_id)
-                ledger.unprotected_job_ids += (record.job_id,)
+                ledger.add_unprotected_jobs([record.job_id])

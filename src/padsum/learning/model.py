@@ -348,10 +348,11 @@ def _add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStat
     costs = previous.get_patient_costs({split: min(previous.get_spent_cost(split), budget) for split in SPLITS})
     participation = previous.get_patient_participation()
     job_ids = [earlier.job_id] if any(costs.values()) else []
+    listed_job_ids = job_ids if earlier.job.privacy.enabled else [earlier.job_id]
     return replace(
         statement,
         earlier_costs=earlier.earlier_costs | dict.fromkeys(job_ids, costs),
-        earlier_participation=earlier.earlier_participation | dict.fromkeys(job_ids, participation),
+        earlier_participation=earlier.earlier_participation | dict.fromkeys(listed_job_ids, participation),
     )
 
 

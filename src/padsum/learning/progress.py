@@ -329,6 +329,19 @@ class JobProgress(msgspec.Struct, frozen=True):
         earlier_costs = {} if self.signed_job is None else self.signed_job.decode_statement().earlier_costs
         return earlier_costs | {self.job_id: {split: self.get_spent_cost(split) for split in SPLITS}}
 
+    def list_unprotected_jobs(self, hospital_ids: set[int]) -> list[str]:
+        """Return the IDs of this and the earlier jobs without privacy that have listed one of `hospital_ids`."""
+        jobs = {} if self.job.privacy.enabled else {self.job_id: self.participation}
+        if self.signed_job is not None:
+            statement = self.signed_job.decode_statement()
+            earlier_items = statement.earlier_participation.items()
+            jobs |= {job_id: bounds for job_id, bounds in earlier_items if job_id not in statement.earlier_costs}
+        return [
+            job_id
+            for job_id, bounds in jobs.items()
+            if any(hospital_ids & item.listed_costs.keys() for item in bounds.values())
+        ]
+
     def raise_costs(self, costs_by_job: Mapping[str, Mapping[Split, float]]) -> "JobProgress":
         """Cover `costs_by_job`. Any hospital may have taken part in the rounds that this version lacks."""
         logged_costs, lost_costs = self.list_logged_costs(), dict(self.lost_costs)
@@ -380,7 +393,9 @@ class JobProgress(msgspec.Struct, frozen=True):
             listed_ids = {key for item in (costs, *self.participation.values()) for key in item.listed_costs}
             costs = costs.add_rounds(self.max_round_cost * skipped_count, 0, tuple(listed_ids))
         progress = self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
-        return replace(progress, participation=self.participation | {self.split: costs}) if self.budget else progress
+        if not self.budget and self.format_version < 5:
+            return progress
+        return replace(progress, participation=self.participation | {self.split: costs})
 
     def _count_lost_rounds(self, summary: RoundSummary) -> int:
         """Return a bound on the rounds that were abandoned before `summary`. Leaders have skipped the other IDs."""

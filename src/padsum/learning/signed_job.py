@@ -41,7 +41,7 @@ class JobStatement(msgspec.Struct, frozen=True):
     """`parameter_digest` is that of the initial parameters, or empty for a job that started unsigned.
 
     `earlier_costs` is what the federation's earlier jobs have spent, and `earlier_participation` bounds each
-    hospital's part of it. They replace a lost or old ledger.
+    hospital's part of it. They replace a lost or old ledger. A job without privacy is only in the latter.
     """
 
     job_id: JobId

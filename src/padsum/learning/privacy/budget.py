@@ -85,6 +85,7 @@ class HospitalBudget:
             for split, cost in own_costs[key].items():
                 self.ledger.raise_job_cost(split, key, cost)
         self.ledger.unsigned_costs = unsigned_costs
+        self.ledger.add_unprotected_jobs(progress.list_unprotected_jobs(self._hospital_ids))
         self._synchronized_costs = self._synchronized_costs | {key: lost_costs.get(key, {}) for key in own_costs}
         self._synchronized_model, self._logged_costs = (job_id, lost_costs), progress.list_logged_costs()
 

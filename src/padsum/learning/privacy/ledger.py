@@ -35,6 +35,7 @@ class _StoredLedger(_Versioned, forbid_unknown_fields=True):
     unsigned_costs: dict[str, Amount] = {}
     centering_costs: dict[str, Amount] = {}
     unprotected_job_ids: tuple[str, ...] = ()
+    summed_costs: dict[str, Amount] = {}
 
 
 class PrivacyLedger:
@@ -45,6 +46,7 @@ class PrivacyLedger:
     bounds them. They count only while the model claims them, so that no coordinator can spend a lifetime budget.
     `centering_costs` bound the centering rounds' part of the train cost, for each job that has gone on to training.
     `unprotected_job_ids` are the jobs without privacy that have read this hospital's records, which no cost describes.
+    `summed_costs` are a patient's highest cost in each stored job that `has_additive_splits`, and 0 for other jobs.
 
     `reserve_cost`, `record_unprotected_job`, `store_changes` and `flush` write to disk; the other methods do no I/O.
     With `path=None` nothing is stored, which suits simulations only.
@@ -64,6 +66,7 @@ class PrivacyLedger:
         self.unsigned_costs = dict(stored.unsigned_costs)
         self.centering_costs = dict(stored.centering_costs)
         self.unprotected_job_ids = stored.unprotected_job_ids
+        self.summed_costs = dict(stored.summed_costs)
 
     @property
     def has_unstored_changes(self) -> bool:
@@ -71,7 +74,8 @@ class PrivacyLedger:
         stored = self._stored.revisions, self._stored.unsigned_costs, self._stored.centering_costs
         current = self.revisions, self.unsigned_costs, self.centering_costs
         has_new_job = self.unprotected_job_ids != self._stored.unprotected_job_ids
-        return bool(self._list_unreserved_costs()) or current != stored or has_new_job
+        has_new_sum = self.summed_costs != self._stored.summed_costs
+        return bool(self._list_unreserved_costs()) or current != stored or has_new_job or has_new_sum
 
     def get_job_cost(self, split: Split, job_id: str) -> float:
         return self._spent.get((split, job_id), 0.0)
@@ -85,6 +89,7 @@ class PrivacyLedger:
     def list_highest_costs(self) -> dict[str, float]:
         """Return the cost of each job's most expensive split, by job ID."""
         costs = dict(self.unsigned_costs)
+        costs |= {job_id: cost for job_id, cost in self.summed_costs.items() if cost > costs.get(job_id, 0.0)}
         with self._lock:
             for (_, job_id), cost in self._spent.items():
                 costs[job_id] = max(costs.get(job_id, 0.0), cost)
@@ -111,9 +116,13 @@ class PrivacyLedger:
         is_reserved = spent_cost + required_cost <= self._reserved.get((split, job_id), 0.0)
         self._store_costs({} if is_reserved else {(split, job_id): spent_cost + reserved_cost})
 
+    def add_unprotected_jobs(self, job_ids: list[str]) -> None:
+        with self._lock:
+            self.unprotected_job_ids = tuple(dict.fromkeys((*self.unprotected_job_ids, *job_ids)))
+
     def record_unprotected_job(self, job_id: str) -> None:
         if job_id not in self._stored.unprotected_job_ids:
-            self.unprotected_job_ids = tuple(dict.fromkeys((*self.unprotected_job_ids, job_id)))
+            self.add_unprotected_jobs([job_id])
             self.store_changes()
 
     def charge_cost(self, split: Split, job_id: str, cost: float, federation_cost: float = math.inf) -> bool:
@@ -166,6 +175,7 @@ class PrivacyLedger:
             dict(self.unsigned_costs),
             dict(self.centering_costs),
             self.unprotected_job_ids,
+            dict(self.summed_costs),
         )
         if self._path is not None:
             write_durably(self._path, encode_with_checksum(stored, msgspec.json))
