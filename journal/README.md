@@ -172,6 +172,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
+- [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
 - [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
 - [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
@@ -349,6 +350,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
 - [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
+- [`job update` refused to sign or convert an unchanged job](unchanged-update-refused.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
 - [The two ends of a link expired its key at different times](unequal-key-ages.md)
 - [One run on the X-rays had an AUC of 0.889](unexplained-low-auc.md)

@@ -19,10 +19,7 @@ issue yet. Remove a lead when it has been tried.
 **Membership and sites**
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
-- A 0.1.0 job whose abandoned evaluations have spent the validation budget may not be convertible by `job update`.
-- `job update` may refuse to sign a stopped job again when `get_min_rounds` raises its round count.
-- A recovery also charges sites that had refused the job, and may understate a Flower job of 0.3.0.
-- With at least `min_participants` - 1 hubs, `init` and `member remove` accept any `graph_degree`, but a sparse graph seems to need as many hubs as its degree.
+- A recovery also charges sites that had refused the job.
 
 **Backups**
 
