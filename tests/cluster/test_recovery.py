@@ -7,6 +7,8 @@ import subprocess
 import sys
 
 from padsum.launcher.process import stop_processes
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.weights import load_weights
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
 from tests.support.waiting import wait_until
@@ -129,3 +131,44 @@ def test_recovery_returns_to_the_last_model_whose_files_remain(tmp_path):
         cluster.nodes[kept_name].kill()
         shutil.rmtree(directory / kept_name / "data")
         run_padsum("restore", directory / kept_name, tmp_path / "backup")
+
+
+def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
+    def run_recovery(*options):
+        result = run_padsum("recover", directory, *options, expected_exit_code=None)
+        return result.stdout + result.stderr
+
+    def is_ledger_restored():
+        return PrivacyLedger(directory / "hospital-0/data" / LEDGER_NAME).get_lifetime_cost() >= lost_cost
+
+    with start_cluster(tmp_path) as cluster:
+        directory, backup_directory = cluster.directory, tmp_path / "backup"
+        cluster.wait_for_rounds(2)
+        run_padsum("backup", directory, backup_directory)
+        shutil.rmtree(backup_directory / "blobs")
+        cluster.wait_for_rounds(2)
+        run_padsum("job", "pause", directory)
+        cluster.wait_for_status(lambda status: all(item.state == "idle" for item in status.hospitals), "all are idle")
+        lost = cluster.call_operator(lambda client: client.get_progress())
+        lost_cost = lost.get_spent_cost("train")
+        stop_processes(cluster.list_hospitals())
+        shutil.rmtree(directory / "hospital-0/data")
+        for name in COORDINATOR_NAMES:
+            cluster.nodes[name].kill()
+        for name in COORDINATOR_NAMES:
+            shutil.rmtree(directory / name / "data")
+            run_padsum("restore", directory / name, backup_directory, "--allow-incomplete-model")
+        # The hospitals connect after the election, to a leader that opens no sessions.
+        cluster.start(COORDINATOR_NAMES)
+        wait_until(lambda: "to compare the restored log" in run_recovery(), "a leader is elected")
+        cluster.start()
+        wait_until(lambda: "Hospitals have seen the job as paused" in run_recovery("--discard-job"), "it is listed")
+        assert "pass --discard-job" in run_padsum("recover", directory, "--yes", expected_exit_code=1).stderr
+
+        assert "Job 1 is discarded" in run_padsum("recover", directory, "--yes", "--discard-job").stdout
+
+        wait_until(is_ledger_restored, "hospital-0 is charged for the discarded job")
+        start_job(cluster, "next")
+        assert cluster.get_status().job.lost_costs[lost.job_id]["train"] >= lost_cost > 0
+        assert list_jobs(directory) == [(1, None), (2, "placeholder"), (3, "next")]
+        run_padsum("backup", directory, backup_directory)

@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator import job_changes, operator, requests
+from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.learning.job import PrivacySettings, create_vector_job
-from padsum.learning.model import create_model, sign_update
+from padsum.learning.model import create_model, load_model, sign_update
 from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, ModelVersion
 from padsum.protocol.messages import LedgerSummary
 from padsum.replication.errors import BlobUnavailableError
@@ -24,6 +25,58 @@ async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_mo
     await job_changes.pause_recovered_job(leadership, state, models)
 
     leadership.commit.assert_awaited_once_with(JobChanged(status, b"digest", is_new_job=False), [b"model"])
+
+
+@pytest.fixture
+def recovered_state(monkeypatch):
+    monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
+    entry = Entry(9, b"", 1, 0, 0.0, LogRecovered(100_000, is_forced=True))
+    return LogState(job_status="running", version=ModelVersion(100_000, 9, b"last"), version_entry=entry)
+
+
+def build_model_store(accepted_loss, remaining_digest):
+    """Return a ModelStore that cannot rebuild the last model."""
+    models = mock.AsyncMock(accepted_loss=accepted_loss)
+    models.get_history.side_effect = BlobUnavailableError
+    models.find_remaining_model.return_value = remaining_digest and mock.Mock(digest=remaining_digest)
+    return models
+
+
+@pytest.mark.parametrize("listed_digest", [None, b"last", b"second"])
+async def test_job_returns_to_no_earlier_model_than_the_recovery_has_listed(recovered_state, listed_digest):
+    leadership, models = mock.AsyncMock(), build_model_store(ModelLoss(listed_digest), b"first")
+    with pytest.raises(BlobUnavailableError):
+        await job_changes.pause_recovered_job(leadership, recovered_state, models)
+    leadership.commit.assert_not_awaited()
+
+    models.accepted_loss = ModelLoss(b"first")
+    await job_changes.pause_recovered_job(leadership, recovered_state, models)
+    assert leadership.commit.call_args.args[0] == JobChanged("paused", b"first", is_new_job=False)
+
+
+@pytest.mark.parametrize(
+    ("discarded_digest", "remaining_digest"), [(None, None), (b"other", None), (b"last", b"first")]
+)
+async def test_job_is_kept_if_it_is_not_discarded_or_has_a_model(recovered_state, discarded_digest, remaining_digest):
+    leadership, models = mock.AsyncMock(), build_model_store(ModelLoss(None, discarded_digest), remaining_digest)
+    await job_changes.replace_discarded_job(leadership, recovered_state, models, mock.AsyncMock())
+    leadership.commit.assert_not_awaited()
+
+
+async def test_job_after_a_discarded_one_inherits_the_costs_of_earlier_jobs_without_any_ledger(recovered_state):
+    first = save_rounds(create_model(build_job()), 3).progress
+    second = save_rounds(create_model(build_job(), previous=first), 5).progress.raise_costs({"ab": {"train": 1.0}})
+    leadership, archive = mock.AsyncMock(), mock.AsyncMock()
+    archive.list_jobs.return_value = [requests.JobInfo(number, 0.0) for number in (1, 2, 3, 4)]
+    archive.get_progress.side_effect = [BlobUnavailableError, second]
+    models = build_model_store(ModelLoss(discarded_digest=b"last"), None)
+
+    await job_changes.replace_discarded_job(leadership, recovered_state, models, archive)
+
+    body, [data] = leadership.commit.call_args.args
+    assert (body.status, body.is_new_job) == ("stopped", True)
+    expected_costs = {first.job_id: first.spent_costs, second.job_id: second.spent_costs, "ab": {"train": 1.0}}
+    assert create_model(build_job(), previous=load_model(data).progress).progress.lost_costs == expected_costs
 
 
 async def test_stopped_job_can_be_signed_again_but_not_changed(monkeypatch):

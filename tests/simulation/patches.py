@@ -6,6 +6,7 @@ import logging
 import random
 import sys
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from nacl.exceptions import BadSignatureError
@@ -13,6 +14,7 @@ from nacl.exceptions import BadSignatureError
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
 from padsum.coordinator.job_changes import pause_recovered_job
+from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from padsum.protocol.log import JobChanged
@@ -57,6 +59,8 @@ def _build_replacements(simulation):
 
     async def pause_and_resume_job(leadership, state, models):
         """The operator resumes a recovered job at once. The next leader does so if this one fails in between."""
+        # The simulated operator accepts any earlier model.
+        models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
         await pause_recovered_job(leadership, state, models)
         if (state := leadership._witnesses._store.state).job_status == "paused":
             model = (await models.get_history(state)).model

@@ -152,12 +152,19 @@ def move_coordinator(
     print("The new machine needs that node's BUNDLE without data/, or else a new key from `padsum member replace-key`.")
 
 
-def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
+def recover_log(
+    directory: OperatorArgument,
+    yes: YesOption = False,
+    may_discard_job: Annotated[
+        bool,
+        typer.Option("--discard-job", help="End the last job if no model of it remains, so that another can start."),
+    ] = False,
+) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
     from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem, find_leader_status
-    from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
+    from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery, sign_placeholder_job
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
     if (problem := describe_problem(statuses)) is None:
@@ -167,13 +174,15 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
             print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
-    plan = call_coordinators(directory, plan_recovery)
+    plan = call_coordinators(directory, lambda client: plan_recovery(client, may_discard_job))
     print(*describe_loss(plan), sep="\n")
     if not yes:
         typer.confirm("Continue from the remaining log?", abort=True)
     # The remaining log may lack a removal or a revocation.
     call_coordinators(directory, lambda client: client.offer_roster(load_operator_config(directory).signed_roster))
-    if call_coordinators(directory, lambda client: force_recovery(client, plan)):
-        print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")
-    else:
+    if not call_coordinators(directory, lambda client: force_recovery(client, plan)):
         print("The coordinators have found a leader without a forced recovery. Nothing was given up or paused.")
+    elif plan.discards_job and call_coordinators(directory, sign_placeholder_job):
+        print("The coordinators have a leader again. Start the next job with `padsum job start`.")
+    else:
+        print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")

@@ -11,7 +11,7 @@ from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
-from padsum.coordinator.job_changes import pause_recovered_job
+from padsum.coordinator.job_changes import pause_recovered_job, replace_discarded_job
 from padsum.coordinator.models import ModelStore, create_configured_model
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
@@ -189,6 +189,7 @@ class Coordinator:
             model = await asyncio.to_thread(self._environment.create_model, config, config.job)
             status: JobStatus = "paused" if replica.state.forced_recovery_term else "running"
             await leadership.commit(JobChanged(status, model.digest, is_new_job=True), [model.serialize()])
+        await replace_discarded_job(leadership, replica.state, self._models, self.operators.archive)
         await pause_recovered_job(leadership, replica.state, self._models)
         state = replica.state
         masked_sums = {}

@@ -69,8 +69,8 @@ class JobIndex:
             number = 0
             for index, job in enumerate(jobs):
                 job = await self._complete_job(job, timeline if job is jobs[-1] else Timeline())
-                if job.planned_round_count is None and job.status != "stopped" and index < len(jobs) - 1:
-                    # No entry marks a job as finished, and no model is left to show it.
+                if not job.is_finished and job.status != "stopped" and index < len(jobs) - 1:
+                    # A recovery has discarded the job, or no model is left to show that it has finished.
                     job = replace(job, status="ended")
                 # A recovery can have lost jobs, whose numbers the next signed statement skips.
                 number = max(job.number, number + 1)

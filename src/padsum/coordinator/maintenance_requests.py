@@ -1,5 +1,7 @@
 """Operators' requests to one replica of the round log."""
 
+import msgspec
+
 from padsum.replication.messages import FetchBlob, FetchRecords, ForcePermit, Index, Request
 
 
@@ -35,6 +37,16 @@ class HandOverLeadership(Request, frozen=True):
     successor_id: int | None = None
 
 
+class ModelLoss(msgspec.Struct, frozen=True):
+    """What the operator accepts if the log's last model cannot be rebuilt.
+
+    Its job may return to the model `remaining_digest`, or end without a model if the last one is `discarded_digest`.
+    """
+
+    remaining_digest: bytes | None = None
+    discarded_digest: bytes | None = None
+
+
 class ForceRecovery(Request, frozen=True):
     """Permits the receiver, for a short time, to start a generation that may lack committed entries.
 
@@ -44,6 +56,7 @@ class ForceRecovery(Request, frozen=True):
 
     permit: ForcePermit
     authority_signature: bytes = b""
+    model_loss: ModelLoss = ModelLoss()
 
 
 RetentionRequest = PruneAggregates | FreeDiskSpace

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards
+from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.errors import ProtocolError
@@ -30,6 +31,8 @@ class ModelStore:
         self._history: ModelHistory | None = None
         # The last entry that `_history` includes.
         self.entry_index = 0
+        # From the last ForceRecovery request. After a restart, the operator must repeat that request.
+        self.accepted_loss = ModelLoss()
         self._lock = asyncio.Lock()
 
     async def get_history(self, state: LogState) -> ModelHistory | None:

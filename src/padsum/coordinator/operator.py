@@ -206,6 +206,9 @@ class OperatorService:
                 return None
             case maintenance_requests.GetLogPosition():
                 await self._confirm_term()
+            case maintenance_requests.ForceRecovery():
+                # This coordinator can become the leader even if it refuses the permit.
+                self._models.accepted_loss = request.model_loss
             case maintenance_requests.RestartCoordinator():
                 await check_restart(self._config)
             case maintenance_requests.FreeDiskSpace(before_round_id):
@@ -228,6 +231,7 @@ class OperatorService:
             model = await find_remaining_model(self._replica.remaining_log, self._models.load_model)
             if jobs and model is None:
                 return replace(summary, has_model=False)
+            summary = replace(summary, remaining_digest=None if model is None else model.digest)
             if jobs and isinstance(model, GlobalModel):
                 earlier_round_count = None if model.digest == jobs[-1].version_digest else model.round_count
                 # The index knows these only if the job's last checkpoint is available.

@@ -195,6 +195,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     `wall_time` and `round_id` are those of the last model version. `job_revision` is the last job's, if readable.
     If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
+    `remaining_digest` is that of its last model that can be rebuilt.
     """
 
     report: Report
@@ -204,6 +205,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     job_revision: int | None = None
     has_model: bool = True
     earlier_round_count: int | None = None
+    remaining_digest: bytes | None = None
     unknown_entries: tuple[Entry, ...]
     witnessed_task_ids: set[str]
 

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.lineage import build_milestone
-from padsum.coordinator.maintenance_requests import ForceRecovery
+from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
+from padsum.coordinator.placeholder import PLACEHOLDER_JOB, build_placeholder_statement
 from padsum.coordinator.requests import LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
+from padsum.learning.signed_job import sign_statement
 from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
@@ -46,8 +48,18 @@ class RecoveryPlan(Struct, frozen=True):
     def permit(self) -> ForcePermit:
         return build_permit(self.kept.report, [summary.report for summary in self.summaries])
 
+    @property
+    def discards_job(self) -> bool:
+        """Whether no model of the last job remains. An unconfirmed entry without its blob is dropped instead."""
+        lineage = self.kept.report.local.lineage
+        return not self.kept.has_model and lineage.work.position == lineage.last_work
 
-async def plan_recovery(client: OperatorClient) -> RecoveryPlan:
+    @property
+    def model_loss(self) -> ModelLoss:
+        return ModelLoss(self.kept.remaining_digest, self.kept.jobs[-1].version_digest if self.discards_job else None)
+
+
+async def plan_recovery(client: OperatorClient, may_discard_job: bool = False) -> RecoveryPlan:
     summaries = await client.get_log_summaries()
     if len(summaries) < get_majority(len(client.coordinators)):
         raise ReplicationError(
@@ -55,13 +67,14 @@ async def plan_recovery(client: OperatorClient) -> RecoveryPlan:
             "with empty disks if need be"
         )
     kept = select_summary(summaries.values())
-    # An unconfirmed entry without its blob is dropped instead.
-    if not kept.has_model and (lineage := kept.report.local.lineage).work.position == lineage.last_work:
+    plan = RecoveryPlan(kept, list(summaries.values()), client.coordinators.keys() - summaries.keys())
+    if plan.discards_job and not may_discard_job:
         raise ReplicationError(
             f"no reachable coordinator has an intact model of the last job in the log of coordinator "
-            f"{kept.report.replica_id}: start one that has it, or restore a backup there"
+            f"{kept.report.replica_id}: start one that has it, or restore a backup there; if none has it, pass "
+            "--discard-job"
         )
-    return RecoveryPlan(kept, list(summaries.values()), client.coordinators.keys() - summaries.keys())
+    return plan
 
 
 def describe_loss(plan: RecoveryPlan) -> list[str]:
@@ -74,7 +87,13 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if plan.absent_ids:
         lines.append(f"- The log of {format_ids('coordinator', plan.absent_ids)} could not be read, and may have some.")
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
-    if kept.earlier_round_count is not None:
+    if plan.discards_job:
+        lines.append(
+            f"Job {kept.jobs[-1].number} is discarded, because no reachable coordinator has a model of it. Its privacy "
+            "budget stays spent, and a stopped placeholder job follows it. Hospitals keep their last model: see "
+            "`padsum job list BUNDLE` and `padsum export BUNDLE --job ID`."
+        )
+    elif kept.earlier_round_count is not None:
         job = kept.jobs[-1]
         lines.append(
             f"Job {job.number} ({job.name!r}) returns to {kept.earlier_round_count} of {job.planned_round_count} "
@@ -85,7 +104,8 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
             f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
             "and stays paused."
         )
-    if kept.jobs and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
+    keeps_job = bool(kept.jobs) and not plan.discards_job
+    if keeps_job and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
         lines.append(
             "A hospital that has a later model of that job keeps it: "
             f"`padsum export BUNDLE --job {job.job_id}.replaced`."
@@ -117,6 +137,14 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
             raise ReplicationError(f"the recovery is still in progress; check with `padsum status`: {problem}")
 
 
+async def sign_placeholder_job(client: OperatorClient) -> bool:
+    """Return whether the current job is the placeholder. Hospitals restore their ledgers only from a signed job."""
+    if is_placeholder := (progress := await client.get_progress()).job == PLACEHOLDER_JOB:
+        statement = build_placeholder_statement(progress.job_id, progress.revision + 1)
+        await client.update_job(sign_statement(statement, client.config.load_signer()))
+    return is_placeholder
+
+
 async def read_median_time(client: OperatorClient) -> float:
     """Return the median of this machine's clock and the coordinators', on which one wrong clock has no effect."""
     statuses = await client.get_replica_statuses()
@@ -125,7 +153,7 @@ async def read_median_time(client: OperatorClient) -> float:
 
 async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
     permit = replace(plan.permit, wall_time=await read_median_time(client))
-    request = ForceRecovery(permit, sign_operator_key(client.config))
+    request = ForceRecovery(permit, sign_operator_key(client.config), plan.model_loss)
 
     async def find_refusal(replica_id: int) -> str | None:
         """A request without a reply may have been accepted."""

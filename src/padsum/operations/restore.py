@@ -145,7 +145,7 @@ async def _report_damage(store: RoundStore, damage: str, allows_incomplete_model
         advice = "Unless a coordinator has them, " + (
             "`padsum recover` returns to the last model that remains"
             if await _has_remaining_model(store)
-            else "no model of the last job remains, and `padsum recover` refuses"
+            else "no model of the last job remains, and `padsum recover` needs --discard-job"
         )
         if not allows_incomplete_model:
             raise BackupError(
