@@ -23,7 +23,8 @@ from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
-from padsum.protocol.log import JobChanged, RoundAbandoned, TermStarted
+from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, TermStarted
+from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
 from padsum.replication.records import Ballot, Record
@@ -273,6 +274,28 @@ async def test_retention_waits_for_a_coordinator_that_may_hold_a_lost_blob(clust
     assert manifest.lost_file_count == 0 and await apply_retention(operator, backup_directory, 0) == manifest.round_id
 
 
+async def test_backup_reports_an_archived_model_that_is_lost_everywhere(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(1)
+    _, leadership = await cluster.find_leader()
+    await leadership.commit(JobArchived(1, digest := compute_digest(b"model")), [b"model"])
+    await cluster.save_rounds(2, has_checkpoint=True)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    for key in range(3):
+        cluster.get_blob_path(key, digest).write_bytes(b"corrupt")
+    cluster.start()
+    await cluster.wait_until_healthy()
+
+    manifest = await create_backup(operator, backup_directory)
+
+    assert (manifest.saved_round_count, manifest.lost_file_count, manifest.missing_model_count) == (3, 1, 1)
+    assert await apply_retention(operator, backup_directory, 0) == manifest.round_id
+    await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+    cluster.get_blob_path(0, digest).write_bytes(b"model")
+    assert (await create_backup(operator, backup_directory)).lost_file_count == 0
+
+
 async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(cluster, tmp_path):
     await cluster.save_rounds(1)
     await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")
@@ -440,6 +463,21 @@ async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_pa
     next(backup_directory.glob(f"blobs/*/{body.model_digest.hex()}")).unlink()
 
     with pytest.raises(BackupError, match="no model of the last job remains"):
+        await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/restore-omits-checkpoints-before-a-prune.md")
+async def test_restore_keeps_the_last_intact_model_from_before_a_prune(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(2, has_checkpoint=True)
+    body = cluster.saved_entries[-1].body
+    await create_backup(operator, backup_directory)
+    await prune_rounds(operator, body.round_id)
+    await create_backup(operator, backup_directory)
+    for digest in (body.model_digest, body.aggregate_digest):
+        next(backup_directory.glob(f"blobs/*/{digest.hex()}")).unlink()
+
+    with pytest.raises(BackupError, match="returns to the last model that remains"):
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
 
 

@@ -35,8 +35,8 @@ def back_up_log(
         )
     if manifest.missing_model_count:
         print(
-            f"The models of {manifest.missing_model_count} starts or changes of a job are missing or corrupt in it, "
-            f"and the coordinators have {cause} them. It cannot export the rounds from there to the next checkpoint."
+            f"The models of {manifest.missing_model_count} starts, changes or ends of a job are missing or corrupt in "
+            f"it, and the coordinators have {cause} them. It cannot export the rounds that need those models."
         )
     if (retention_days := get_default_retention(config) if retention_days is None else retention_days) is not None:
         oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))

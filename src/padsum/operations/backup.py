@@ -28,7 +28,7 @@ from padsum.operations.backup_files import (
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
-from padsum.protocol.log import JobChanged, LogRecovered, RosterChanged, RoundSaved
+from padsum.protocol.log import JobArchived, JobChanged, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.messages import FetchBlob
@@ -89,7 +89,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     manifest.replace_end(store.head_state),
                     format_version=FORMAT_VERSION,
                     missing_round_count=incomplete_counts[RoundSaved],
-                    missing_model_count=incomplete_counts[JobChanged],
+                    missing_model_count=incomplete_counts[JobChanged] + incomplete_counts[JobArchived],
                     lost_file_count=len(lost_entries),
                     possible_holder_ids=await _list_possible_holders(client, lost_entries.keys()),
                 )

@@ -35,7 +35,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     """`index` is 0 until the first backup into the directory is complete.
 
     `missing_round_count` counts the saved rounds of which neither the backup nor the coordinators hold intact files.
-    `missing_model_count` counts such starts and changes of a job.
+    `missing_model_count` counts such starts, changes and archived ends of a job.
     """
 
     federation_name: str
@@ -129,12 +129,13 @@ async def find_damage(store: RoundStore) -> None:
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
-    """Return the damaged blobs from before a forced recovery that the current model does not need."""
+    """Return the damaged archived models, and the damaged blobs before both a forced recovery and a checkpoint."""
     state = store.state
     return {
         digest: entry
         for digest, entry in store.damaged_blobs.items()
-        if entry.term < state.forced_recovery_term and entry.index < state.checkpoint.entry_index
+        if store.log_format.is_permanent(entry)
+        or (entry.term < state.forced_recovery_term and entry.index < state.checkpoint.entry_index)
     }
 
 

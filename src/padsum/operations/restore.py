@@ -139,7 +139,8 @@ async def _report_damage(store: RoundStore, damage: str, allows_incomplete_model
     results = [entry for entry in store.damaged_blobs.values() if not store.log_format.is_permanent(entry)]
     if all(entry.index < checkpoint.entry_index for entry in results):
         advice = (
-            "The last model needs none of them. `padsum backup` fails until they are copied from elsewhere or pruned"
+            "The last model needs none of them. Unless they are archived models, `padsum backup` fails until they are "
+            "copied from elsewhere or pruned"
         )
     else:
         advice = "Unless a coordinator has them, " + (
