@@ -9,4 +9,4 @@
 
 **Cost.** One small message per hospital and beacon while the model is missing.
 
-**Test.** `test_leader_without_a_model_asks_hospitals_for_their_entries`.
+**Tests.** `test_leader_without_a_model_asks_hospitals_for_their_entries`, and `test_job_without_any_model_is_discarded_and_its_cost_stays_spent` for the listing.

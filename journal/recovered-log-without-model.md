@@ -8,7 +8,7 @@ A leader of such a log retries for ever, and `export` and every job command fail
 **Cause.** A recovery looked at entries only.
 
 **Fix.** `padsum recover` rebuilds the model first. If a blob is missing everywhere, it lists the last model that can be rebuilt, and the first leader commits that one, paused. No entry is dropped.
-If the job has no such model, it refuses.
+If the job has no such model, it refuses without [`--discard-job`](no-job-after-a-lost-model.md).
 
 Cutting the log at that model was rejected: a replica would give up committed entries for a blob that an absent peer may hold. The first version of the test left the remaining log complete.
 The coordinators then started a generation without force, and the fallback never ran, which exposed a fault in how empty disks promise.

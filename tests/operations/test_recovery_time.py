@@ -19,6 +19,8 @@ async def test_one_wrong_clock_does_not_date_a_recovery(monkeypatch, offsets_s):
     }
     summary = SimpleNamespace(report=SimpleNamespace(replica_id=0))
 
-    await recovery._send_permit(client, SimpleNamespace(permit=ForcePermit(None, ()), summaries=[summary]))
+    await recovery._send_permit(
+        client, SimpleNamespace(permit=ForcePermit(None, ()), summaries=[summary], model_loss=None)
+    )
 
     assert client.coordinators[0].call.call_args.args[0].permit.wall_time == pytest.approx(time.time(), abs=600)
