@@ -95,6 +95,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Three commands at the authority misled the operator](authority-commands-misled.md)
 - [An ONNX backbone's channels-last output was averaged over the wrong axes](backbone-with-channels-last.md)
 - [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
+- [Every backup failed once an archived model was lost everywhere](backup-failed-on-a-lost-archived-model.md)
 - [A backup failed if one follower's disk was dead](backup-from-a-dead-disk.md)
 - [A backup did not report its damaged copy of a job's first model](backup-ignored-damaged-job-model.md)
 - [One backup of a restored log blocked its directory](backup-of-replaced-leader-entries.md)
@@ -171,6 +172,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An old copy of the authority undid a removal](forked-rosters.md)
 - [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
+- [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
 - [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
@@ -223,6 +225,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
 - [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
+- [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
 - [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
 - [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
@@ -263,6 +266,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
+- [`padsum recover` returned to an earlier model than it had listed](recover-returned-to-an-unlisted-model.md)
 - [`padsum recover` waited silently for a hung disk](recover-waited-for-a-hung-disk.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
 - [A recovery to before centering degraded the whole job](recovery-before-centering.md)
@@ -292,6 +296,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
+- [A restore omits the intact models from before a prune (open)](restore-omits-checkpoints-before-a-prune.md)
 - [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
 - [A restore did not rebuild the damaged checkpoint of a pause](restore-refused-a-damaged-pause-checkpoint.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)

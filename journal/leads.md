@@ -8,11 +8,8 @@ issue yet. Remove a lead when it has been tried.
 - Simulation seed 940023 fails P3 at `7bf34a4`. A paused hospital wakes after a forced recovery has given up a saved round, and then reads that round's buffered publication.
   The checker seems too strict, and is unchanged.
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
-- The test for [a leader without a model](leader-without-model-ignored-hospitals.md) checks the request, but not that `padsum recover` lists the answers.
 - In one whole run on two cores, `test_rolling_restart_lets_the_leaders_rounds_end_before_it_asks_for_the_restart` failed: none of its three in-process replicas replied within 3 s.
   It then passed 42 times alone. A pause of the whole test process, such as a garbage collection, is only a guess.
-- The status may describe a full disk as damaged files.
-- If a blob's last holder dies during `padsum recover`, `pause_recovered_job` may fall back to an earlier model than was listed.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
 
@@ -20,12 +17,6 @@ issue yet. Remove a lead when it has been tried.
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
 - A recovery also charges sites that had refused the job.
-
-**Backups**
-
-- If no model of the last job remains anywhere, no command starts a new job on that log (seen twice, after a forced restore).
-- If an archived model is damaged at all coordinators, and no backup holds it or that job's rounds, `padsum backup` may fail permanently.
-- If a backup's checkpoint at the prune and an aggregate before it are both damaged, a restore omits the earlier checkpoint, so `padsum recover` may refuse.
 
 **Key**
 

@@ -1,4 +1,4 @@
-# Open: a restore omits the intact models from before a prune
+# A restore omits the intact models from before a prune (open)
 
 **Found** by an independent test, by a model, from the code. It repeated on real processes.
 
