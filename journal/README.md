@@ -159,6 +159,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One Flower client served a whole job](flower-client-reused.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [A Flower client's scores can depend on its training records](flower-scores-depend-on-training-records.md)
 - [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
 - [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)

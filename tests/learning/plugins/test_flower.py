@@ -14,6 +14,7 @@ from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.preparation import prepare_job
+from padsum.learning.plugins.separation import SeparatedTrainer
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError, create_context
 from padsum.learning.weights import get_weights, serialize_weights
 from padsum.operations import jobs
@@ -351,3 +352,29 @@ def test_keras_weight_that_is_only_named_variance_keeps_its_sign(context, monkey
     client = FitOnlyClient()
     client.get_parameters = lambda config: Model().get_weights()
     assert list_rectified_indices(client, context) == [1]
+
+
+SCALING_CLIENT_SOURCE = """
+import numpy as np
+from flwr.client import NumPyClient
+
+class Client(NumPyClient):
+    mean = np.load(__file__ + ".npy").mean()
+
+    def get_parameters(self, config):
+        return [np.zeros(3)]
+
+    def predict(self, arrays, features):
+        return 1 / (1 + np.exp(self.mean - features[:, 0]))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client reads its own records in every process")
+def test_private_scores_do_not_depend_on_a_training_record(context, tmp_path):
+    (path := tmp_path / "scaling.py").write_text(SCALING_CLIENT_SOURCE)
+    scores = []
+    for records in ([0, 0], [0, 0, 3]):
+        np.save(f"{path}.npy", records)
+        with closing(SeparatedTrainer(f"flower:{path}:Client", context, 60)) as trainer:
+            scores.append(trainer.predict(PARAMETERS, EXAMPLES.features))
+    np.testing.assert_array_equal(*scores)
