@@ -157,6 +157,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [One Flower client served a whole job](flower-client-reused.md)
+- [A `get_parameters` that takes only keywords failed `job start`](flower-keyword-config.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
 - [A Flower client's scores can depend on its training records](flower-scores-depend-on-training-records.md)

@@ -1,7 +1,8 @@
 # A Flower client's scores can depend on its training records
 
 **Found** by an independent test of the clients, by a model. A client's `predict` standardized its input with the site's own training data. One outlying training patient moved the published test sum
-by 3.3 and 5.7 noise deviations in two runs, each ±0.7. Epsilon 8 allows 1.67.
+by 2.8 to 5.6 noise deviations in three runs, and by 5.7 under 0.3.0, against at most 0.3 with a public scaler; each is ±0.7 to 1.1. Epsilon 8 allows 1.67.
+The data was constructed: that patient's feature was 1,500 times the others'.
 
 **Cause.** padsum gives the prediction process [no record](patient-independence.md), but a client reads its own files there too. One patient can then change every score.
 

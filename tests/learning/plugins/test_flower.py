@@ -378,3 +378,9 @@ def test_private_scores_do_not_depend_on_a_training_record(context, tmp_path):
         with closing(SeparatedTrainer(f"flower:{path}:Client", context, 60)) as trainer:
             scores.append(trainer.predict(PARAMETERS, EXAMPLES.features))
     np.testing.assert_array_equal(*scores)
+
+
+def test_get_parameters_may_take_only_keywords(context):
+    client = FitOnlyClient()
+    client.get_parameters = lambda **kwargs: [np.ones(kwargs["config"]["feature-count"])]
+    assert create_flower_trainer(client, context).get_initial_parameters().tolist() == [1, 1]

@@ -173,10 +173,19 @@ def _get_client_arrays(
     client: NumPyClient, context: TrainerContext, shapes: list[tuple[int, ...]] | None = None
 ) -> list[NDArray[Any]]:
     """Without `get_parameters`, read the client's only model, or the first one whose arrays have `shapes`."""
-    if arrays := client.get_parameters(dict(context.options)):
+    if arrays := _call_get_parameters(client, dict(context.options)):
         return arrays
     models = [arrays for attribute in vars(client).values() if (arrays := _get_model_arrays(attribute))]
     return next((arrays for arrays in models if len(models) == 1 or list(map(np.shape, arrays)) == shapes), [])
+
+
+def _call_get_parameters(client: NumPyClient, config: dict[str, Any]) -> list[NDArray[Any]]:
+    """Flower passes `config` by keyword, and releases up to 0.3.0 by position. A client may accept only one of them."""
+    try:
+        inspect.signature(client.get_parameters).bind(config)
+    except TypeError:
+        return client.get_parameters(config=config)
+    return client.get_parameters(config)
 
 
 def _get_model_arrays(model: Any) -> list[NDArray[Any]]:
