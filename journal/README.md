@@ -182,7 +182,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
 - [A column of history beside the findings was refused](history-column-refused.md)
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
-- [Removing too many hubs stops all rounds, and no command replaces a hub](hub-cannot-be-replaced.md)
+- [Removing too many hubs stopped all rounds](hub-cannot-be-replaced.md)
 - [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)

@@ -6,6 +6,6 @@
 
 **Fix.** It also compares the remaining hubs with the collusion threshold. It does not refuse, because a compromised hub must be removable.
 
-**Limit.** The message follows the removal, and [no command replaces a hub](hub-cannot-be-replaced.md).
+**Limit.** The message follows the removal, and hubs are [not always replaced](hub-cannot-be-replaced.md).
 
 **Test.** `test_removal_says_when_too_few_hubs_remain`.

@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from padsum.cli.member import app
-from padsum.config.federation import Federation
-from padsum.config.keys import KeySupply, has_link
+from padsum.config.address import Address
+from padsum.config.federation import Federation, HospitalSpec
+from padsum.config.keys import KeyDevice, KeySupply
+from padsum.config.nodes import get_hub_end_id, load_hospital_config
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import rosters
 from padsum.operations.authority import load_authority
@@ -113,7 +115,8 @@ def test_addition_names_an_unusable_operator_bundle_instead_of_the_cluster(publi
 def test_removal_says_when_too_few_hubs_remain(tmp_path):
     provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=3)), tmp_path)
     outputs = [CliRunner().invoke(app, ["remove", str(tmp_path), member, "--offline"]).output for member in "501"]
-    assert ["No round can run" in output for output in outputs] == [False, False, True]
+    assert ["hubs" in output for output in outputs] == [False, False, True]
+    assert "an ID below 5 are now hubs" in outputs[-1]
     assert "1 of key.hub_count=3 hubs" in outputs[-1]
 
 
@@ -126,12 +129,37 @@ def test_removal_says_when_too_few_hubs_remain_for_the_graph_scheme(tmp_path, hu
     assert f"No round can run: the remaining {hub_count - 2} of key.hub_count={hub_count} hubs" in second
 
 
-@pytest.mark.xfail(reason="only the IDs below key.hub_count are hubs", strict=True, raises=AssertionError)
-def test_added_hospital_can_replace_a_removed_hub(tmp_path):
+def remove_hub_with_key_devices(directory):
+    """Return the command's output, and the links of hospital 5."""
+    hospital = HospitalSpec(key_devices=(KeyDevice(address=Address("127.0.0.1", 1)),))
+    provision_federation(Federation(hospitals=(hospital,) * 14, key=KeySupply(hub_count=2)), directory)
+    output = CliRunner().invoke(app, ["remove", str(directory), "0", "--offline"], catch_exceptions=False).output
+    config, roster = load_hospital_config(directory / "hospital-5"), load_authority(directory).read_roster().roster
+    groups = config.keys.group_links(5, roster.hospital_ids, get_hub_end_id(config, roster))
+    return output, [peer_id for _, peer_ids in groups for peer_id in peer_ids]
+
+
+def test_site_with_a_key_device_gains_no_link_by_a_removal(tmp_path):
+    output, peer_ids = remove_hub_with_key_devices(tmp_path)
+    assert "No round can run" in output
+    assert peer_ids == [1]
+
+
+@pytest.mark.xfail(
+    reason="only key servers have links to the members that replace hubs", strict=True, raises=AssertionError
+)
+def test_removed_hub_is_replaced_despite_key_devices(tmp_path):
+    _, peer_ids = remove_hub_with_key_devices(tmp_path)
+    assert len(peer_ids) > load_authority(tmp_path).federation.get_policy().collusion_threshold
+
+
+def test_removal_of_a_hub_is_published_despite_an_unreadable_hospital_table(tmp_path, monkeypatch):
     provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=2)), tmp_path)
-    for command, *arguments in (["remove", "0"], ["add"]):
-        CliRunner().invoke(app, [command, str(tmp_path), *arguments, "--offline"], catch_exceptions=False)
-    federation = (authority := load_authority(tmp_path)).federation
-    peer_ids = authority.read_roster().roster.hospital_ids
-    link_count = sum(has_link(5, peer_id, federation.key.hub_count) for peer_id in peer_ids)
-    assert link_count > federation.get_policy().collusion_threshold
+    publisher = Publisher(tmp_path)
+    monkeypatch.setattr(rosters, "_send_roster", publisher.send_roster)
+    monkeypatch.setattr(rosters, "fetch_rosters", lambda _: [publisher.committed] * 3)
+    publisher.run_command("add")
+    (load_authority(tmp_path).directory / "hospitals/14.toml").write_text("damaged")
+    with pytest.raises(ConfigError):
+        publisher.run_command("remove", 0)
+    assert 0 not in publisher.committed.roster.hospital_ids

@@ -75,7 +75,12 @@ class Script:
         self.hospitals = [
             Hospital(
                 HospitalIdentity(
-                    key, b"%16d" % key, signer, AUTHORITY.public_key, self.policy, has_higher_peers=key < self.hub_count
+                    key,
+                    b"%16d" % key,
+                    signer,
+                    AUTHORITY.public_key,
+                    self.policy,
+                    has_higher_peers=lambda _, key=key: key < self.hub_count,
                 ),
                 roster,
                 Versions(effects.DurableState(), self.load_model),

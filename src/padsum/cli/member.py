@@ -119,7 +119,6 @@ def remove_member(
     ] = False,
 ) -> None:
     """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
-    from padsum.config.federation import compute_min_hub_count
     from padsum.operations import membership
     from padsum.operations.rosters import fetch_rosters, open_latest_authority, publish_roster
 
@@ -132,20 +131,17 @@ def remove_member(
         hospitals = (item for held in held_rosters for item in held.roster.hospitals)
         if not any(membership.names_hospital(member, item.member_id, item.name) for item in hospitals):
             raise
-    roster, policy = authority.read_roster().roster, authority.federation.get_policy()
-    min_participants, hub_count = policy.min_participants, authority.federation.key.hub_count
+    roster, min_participants = authority.read_roster().roster, authority.federation.get_policy().min_participants
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
-    min_hub_count = compute_min_hub_count(authority.federation)
-    if hub_count and (count := sum(key < hub_count for key in roster.hospital_ids)) < min_hub_count:
-        print(
-            f"No round can run: the remaining {count} of key.hub_count={hub_count} hubs are below the {min_hub_count} "
-            f"that rounds.scheme={authority.federation.rounds.scheme} needs with "
-            f"collusion_threshold={policy.collusion_threshold}, and an added hospital does not replace a hub."
-        )
-    if not offline:
-        publish_roster(directory, print)
+    try:
+        if notice := membership.describe_hub_shortage(authority, roster):
+            print(notice)
+    finally:
+        # An unreadable table of another hospital must not delay a revocation.
+        if not offline:
+            publish_roster(directory, print)
 
 
 @app.command("replace-key")

@@ -1,7 +1,7 @@
 """Where each hospital gets the key of each of its links, and what the simulated key servers generate."""
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -19,6 +19,17 @@ ShardEnd = Literal["lower_id", "higher_id"]
 def has_link(hospital_id: int, peer_id: int, hub_count: int | None) -> bool:
     """Return whether two hospitals share a key link. With `hub_count` None, every pair does."""
     return hospital_id != peer_id and (hub_count is None or min(hospital_id, peer_id) < hub_count)
+
+
+def compute_hub_end_id(hub_count: int, member_ids: Iterable[int]) -> int:
+    """Return the `hub_count` under which the first `hub_count` of `member_ids` are the hubs, despite removed IDs."""
+    return max([hub_count - 1, *sorted(member_ids)[:hub_count]]) + 1
+
+
+def choose_hub_end_id(hub_count: int, member_ids: Collection[int], collusion_threshold: int) -> int:
+    """Replace the removed hubs only once no round could run without them, since a hub needs more bandwidth."""
+    has_enough_hubs = sum(member_id < hub_count for member_id in member_ids) > collusion_threshold
+    return hub_count if has_enough_hubs else compute_hub_end_id(hub_count, member_ids)
 
 
 class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -138,11 +149,16 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             max_key_age_s=self.max_key_age_s,
         )
 
-    def group_links(self, hospital_id: int, member_ids: Iterable[int]) -> list[tuple[KeyDevice, list[int]]]:
-        """Return each endpoint of `hospital_id` with the sorted peers whose links it serves."""
+    def group_links(
+        self, hospital_id: int, member_ids: Iterable[int], hub_end_id: int | None = None
+    ) -> list[tuple[KeyDevice, list[int]]]:
+        """Return each endpoint of `hospital_id` with the sorted peers whose links it serves.
+
+        `hub_end_id` overrides `hub_count`.
+        """
         groups: list[tuple[KeyDevice, list[int]]] = []
         for peer_id in sorted(member_ids):
-            if has_link(hospital_id, peer_id, self.hub_count):
+            if has_link(hospital_id, peer_id, hub_end_id or self.hub_count):
                 device = self.get_device(hospital_id, peer_id)
                 if (peer_ids := next((ids for known, ids in groups if known == device), None)) is None:
                     groups.append((device, [peer_id]))

@@ -13,7 +13,7 @@ from cryptography import x509
 from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
-from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId
+from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId, choose_hub_end_id
 from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
@@ -131,6 +131,14 @@ class HospitalConfig(NodeConfig, frozen=True, kw_only=True):
 
     def load_signer(self) -> Signer:
         return self._load_member_signer(self.roster.hospitals)
+
+
+def get_hub_end_id(config: HospitalConfig, roster: Roster) -> int | None:
+    """Return the ID below which members are hubs. A site with a key device must gain no key server's link."""
+    hub_count = config.keys.hub_count
+    if hub_count is None or config.keys.devices:
+        return hub_count
+    return choose_hub_end_id(hub_count, roster.hospital_ids, config.policy.collusion_threshold)
 
 
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
-from padsum.config.keys import KeySupply
+from padsum.config.keys import KeySupply, compute_hub_end_id
 
 Link = tuple[int, int]
 Indexes = NDArray[np.intp]
@@ -77,7 +77,9 @@ class LinkTable:
         lower_ids, higher_ids = (
             (member_ids, shard_ids) if self.supply.shard_by == "higher_id" else (shard_ids, member_ids)
         )
-        lower_ids = lower_ids[lower_ids < (self.supply.hub_count or _ID_LIMIT), None]
+        # A key server has no policy, so it also serves the members that may replace removed hubs later.
+        hub_end_id = compute_hub_end_id(self.supply.hub_count or _ID_LIMIT, member_ids.tolist())
+        lower_ids = lower_ids[lower_ids < hub_end_id, None]
         link_codes = np.append((lower_ids * _ID_LIMIT + higher_ids)[lower_ids < higher_ids], _ID_LIMIT**2)
 
         is_kept = np.isin(self._link_codes, link_codes)

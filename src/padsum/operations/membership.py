@@ -14,8 +14,10 @@ from padsum.config.federation import (
     HospitalSpec,
     OperatorSpec,
     check_device_lifetimes,
+    compute_min_hub_count,
 )
 from padsum.config.key_devices import check_key_devices
+from padsum.config.keys import choose_hub_end_id
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
@@ -152,6 +154,24 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
                 transaction, changed, removed_name=None if identity.role == "hospital" else str(identity)
             )
     return identity
+
+
+def describe_hub_shortage(authority: Authority, roster: Roster) -> str | None:
+    """Return what happens to the rounds if `roster` has too few of the provisioned hubs."""
+    federation, member_ids = authority.federation, roster.hospital_ids
+    hub_count, min_hub_count = federation.key.hub_count, compute_min_hub_count(federation)
+    if hub_count is None or (count := sum(key < hub_count for key in member_ids)) >= min_hub_count:
+        return None
+    collusion_threshold = federation.get_policy().collusion_threshold
+    shortage = (
+        f"the remaining {count} of key.hub_count={hub_count} hubs are below the {min_hub_count} that "
+        f"rounds.scheme={federation.rounds.scheme} needs with collusion_threshold={collusion_threshold}"
+    )
+    if (hub_end_id := choose_hub_end_id(hub_count, member_ids, collusion_threshold)) == hub_count:
+        return f"No round can run: {shortage}, and an added hospital does not replace a hub."
+    if any(authority.read_hospital_spec(key).key_devices for key in member_ids):
+        return f"No round can run with the hospitals that have a key device: {shortage}, and they gain no links."
+    return f"All hospitals with an ID below {hub_end_id} are now hubs, and must reach every key server: {shortage}."
 
 
 def replace_key(authority: Authority, reference: str, request_path: Path | None = None) -> NodeConfig:

@@ -55,7 +55,7 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import SignedRoster, check_successor
+from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.protocol.round_messages import (
     Abandon,
     Acknowledge,
@@ -86,7 +86,7 @@ class HospitalIdentity:
     # By link: the longest time that key can have left on delivery.
     key_lifetimes_s: Sequence[float] = (900.0,)
     # False for a site that is linked only to hubs, which report those links.
-    has_higher_peers: bool = True
+    has_higher_peers: Callable[[Roster], bool] = lambda _: True
     # Whether a link has buffered key, which each new session destroys.
     buffers_key: bool = False
     import_id: str = ""
@@ -473,7 +473,7 @@ class Hospital:
         if now >= self._report_stock_at:
             self._is_reading_stock, self._report_stock_at = True, now + welcome.report_interval_s
             identity = self._identity
-            member_ids = self.roster.hospital_ids if identity.has_higher_peers else ()
+            member_ids = self.roster.hospital_ids if identity.has_higher_peers(self.roster) else ()
             peer_ids = tuple(sorted(key for key in member_ids if key > identity.hospital_id))
             self._effects.append(
                 ReportStock(self._drawn_round_id, self.roster.version, peer_ids, self._stock_lifetime_s)
