@@ -52,6 +52,8 @@ class Checker:
         # Round ID -> the published RoundSaved body, and the aggregate's bytes.
         self.saved_rounds, self.aggregates = {}, {}
         self.forgotten_round_count = 0
+        # Never cleared: a lagging hospital may show a round that was saved before a forced recovery.
+        self._ever_saved_round_ids = set()
         # An operator has permitted the deletion of earlier aggregates.
         self.first_kept_round_id = 0
         # By machine name, so a second copy of a hospital has its own.
@@ -110,7 +112,8 @@ class Checker:
         is_consistent = self._model_digests.setdefault(round_id, model_digest) == model_digest
         self.require(is_consistent, "P4", f"{name} has another model for round_id={round_id}")
         if is_shown:
-            self.require(round_id in self.saved_rounds, "P3", f"{name} shows round_id={round_id}, which is not saved")
+            is_saved = round_id in self._ever_saved_round_ids
+            self.require(is_saved, "P3", f"{name} shows round_id={round_id}, which is not saved")
             self.shown_round_ids[name] = round_id
 
     def is_round_seen(self, round_id):
@@ -333,6 +336,7 @@ class Checker:
         is_majority = 2 * copy_count > len(self._replica_disks)
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
+            self._ever_saved_round_ids.add(round_id)
             self._saved_terms[round_id], self._saved_times[round_id] = entry["term"], self._timeline.now
             self._check_sum(round_id, read_ids(body["participant_ids"]), parse_aggregate(aggregate).tolist())
 

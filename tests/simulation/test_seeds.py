@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.federation import Simulation
+from tests.simulation.loop import ViolationError
 
 SEED_COUNT = 200
 BATCH_SIZE = 20
@@ -18,6 +19,25 @@ def test_promises_hold_and_every_hospital_progresses(first_seed):
     for seed in range(first_seed, first_seed + BATCH_SIZE):
         print(f"replay with: python -m tests.simulation {seed}")
         assert Simulation(seed).run().counts["saved_rounds"] > 0
+
+
+def test_lagging_hospital_may_show_a_round_saved_before_a_forced_recovery():
+    assert Simulation(940023).run().counts["saved_rounds"] > 0
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_checker_rejects_a_shown_round_that_was_never_saved(is_recovered):
+    def show_unsaved_round(simulation):
+        checker, timeline = simulation.checker, simulation.timeline
+        while not checker.saved_rounds or max(checker.rounds) in checker.saved_rounds:
+            assert timeline.now < 60
+            timeline.run_until(timeline.now + 0.01)
+        if is_recovered:
+            checker.forget_saved_rounds()
+        checker.observe_version(simulation.hospitals[0].process, max(checker.rounds), b"", is_shown=True)
+
+    with pytest.raises(ViolationError, match=r"P3: hospital-0 shows round_id=\d+, which is not saved"):
+        Simulation(0).run(show_unsaved_round)
 
 
 def test_trace_depends_only_on_the_seed(monkeypatch):
