@@ -60,11 +60,15 @@ async def _wait_until(
 ) -> ReplicaStatuses:
     """Return the first statuses in which `find_problem` finds none. At the timeout, raise the last one."""
     deadline = get_monotonic_time() + timeout_s
-    while (problem := find_problem(statuses := await client.get_replica_statuses())) is not None:
-        if get_monotonic_time() > deadline:
+    while True:
+        try:
+            if (problem := find_problem(statuses := await client.get_replica_statuses())) is None:
+                return statuses
             raise ReplicationError(problem)
+        except (CoordinatorsUnavailableError, ReplicationError):
+            if get_monotonic_time() > deadline:
+                raise
         await asyncio.sleep(POLL_INTERVAL_S)
-    return statuses
 
 
 async def hand_over_leadership(client: OperatorClient, successor_id: int | None) -> tuple[int, int]:
@@ -137,7 +141,10 @@ async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnat
 
 def _find_unhealthy(client: OperatorClient, statuses: ReplicaStatuses) -> str | None:
     states = dict.fromkeys(client.coordinators, "unreachable")
-    states |= {replica_id: status.own_replica.state for replica_id, status in statuses.items()}
+    for replica_id, status in statuses.items():
+        # Only a failed etcd member reduces a quorum. The other faults mean that a coordinator is slower than another.
+        fault = status.own_replica.fault
+        states[replica_id] = fault.detail if fault is not None and fault.cause == "etcd" else status.own_replica.state
     problems = [
         f"coordinator-{replica_id}: {state}"
         for replica_id, state in states.items()
