@@ -294,6 +294,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
 - [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
 - [A rolling restart paused the rounds for seconds](restart-left-no-etcd-member-answering.md)
+- [A rolling restart ended at one unanswered poll, and ignored a failed etcd member](rolling-restart-health-checks.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)

@@ -5,11 +5,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Replication**
 
-- Simulation seed 940023 fails P3 at `7bf34a4`. A paused hospital wakes after a forced recovery has given up a saved round, and then reads that round's buffered publication.
-  The checker seems too strict, and is unchanged.
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
-- In one whole run on two cores, `test_rolling_restart_lets_the_leaders_rounds_end_before_it_asks_for_the_restart` failed: none of its three in-process replicas replied within 3 s.
-  It then passed 42 times alone. A pause of the whole test process, such as a garbage collection, is only a guess.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
 
