@@ -19,6 +19,7 @@ from padsum.protocol.log import (
     Entry,
     JobArchived,
     JobChanged,
+    LogRecovered,
     RosterChanged,
     RoundAbandoned,
     RoundSaved,
@@ -261,3 +262,36 @@ async def test_lost_checkpoint_of_an_earlier_job_is_rebuilt_from_its_aggregates(
     assert (await archive.get_model(job_number=1)).model == model.serialize()
     await prune_earlier_jobs(log, archive)
     assert (await archive.get_model(job_number=1)).model == model.serialize()
+
+
+@pytest.mark.parametrize("page_size", [1, 100])
+@pytest.mark.parametrize(
+    ("restored_round_ids", "expected_round_ids"),
+    [
+        ({3: [3]}, [1, 2, 3, 4, 5]),
+        ({3: [2]}, [1, 2, 4, 5]),
+        ({3: [0]}, [4, 5]),
+        ({5: [2]}, [1, 2]),
+        ({3: [2, 1]}, [1, 4, 5]),
+        ({3: [1, 1]}, [1, 4, 5]),
+        ({3: [1], 4: [1]}, [1, 5]),
+        ({3: [1], 4: [2]}, [1, 2, 5]),
+    ],
+)
+async def test_report_omits_the_rounds_that_a_recovery_has_discarded(
+    tmp_path, monkeypatch, page_size, restored_round_ids, expected_round_ids
+):
+    """After the round of each key in `restored_round_ids`, recoveries return to the models of its values."""
+    monkeypatch.setattr("padsum.operations.results.MAX_ROUND_COUNT", page_size)
+    models = [start_job(log := MemoryLog(), "a")]
+    for round_id in range(1, 6):
+        models.append(append_checkpoint(log, models[0], round_id, round_count=1, last_round_id=round_id))
+        log.append_entry(replace(log.entries.pop().body, participant_ids=(round_id,)))
+        for restored_round_id in restored_round_ids.get(round_id, ()):
+            log.append_entry(LogRecovered(round_id, is_forced=True))
+            log.append_entry(JobChanged("paused", models[restored_round_id].digest, False))
+    log.state.index = len(log.entries)
+
+    _, participation = await fetch_job_results(Archive(log, tmp_path), None)
+
+    assert [item.name for item in participation.list_hospitals()] == [f"hospital-{key}" for key in expected_round_ids]

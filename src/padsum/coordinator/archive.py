@@ -11,7 +11,7 @@ from padsum.coordinator.requests import JobInfo, NoJobError, PrunedError, RoundI
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
-from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, LogRecovered, RosterChanged, RoundAbandoned, RoundSaved
 from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import BlobUnavailableError
@@ -39,9 +39,19 @@ class Archive:
         """Return up to `count` rounds that ended before entry `before_index`, the latest first."""
         rounds: list[RoundInfo] = []
         last_index = min(before_index - 1, self._log.state.index) if before_index else self._log.state.index
+        next_digest: bytes | None = None
+        restored_index: int | None = None
         async for entry in iterate_entries_backwards(self._log, 1, last_index):
-            if isinstance(body := entry.body, RoundSaved | RoundAbandoned):
-                build_info = partial(RoundInfo, body.round_id, entry.index, entry.wall_time)
+            if isinstance(body := entry.body, JobChanged):
+                next_digest = None if body.is_new_job else body.model_digest
+            elif isinstance(body, LogRecovered) and body.is_forced and next_digest:
+                if restored_index is None or entry.index < restored_index:
+                    restored_index = await self._find_model_index(next_digest, entry.index) or restored_index
+            elif isinstance(body, RoundSaved | RoundAbandoned):
+                build_info = partial(
+                    RoundInfo, body.round_id, entry.index, entry.wall_time, restored_index=restored_index
+                )
+                next_digest, restored_index = None, None
                 rounds.append(
                     build_info(tuple(body.participant_ids), body.drawn_key_bytes, None, body.job_round_count)
                     if isinstance(body, RoundSaved)
@@ -105,6 +115,15 @@ class Archive:
         if (job := next((job for job in reversed(jobs) if number in (None, job.number)), None)) is None:
             raise PadsumError(f"job_number={number} is not in `padsum job list`")
         return job
+
+    async def _find_model_index(self, digest: bytes, last_index: int) -> int | None:
+        """Return the latest entry with the model `digest` in the job at `last_index`, up to that index."""
+        async for entry in iterate_entries_backwards(self._log, 1, last_index):
+            if isinstance(body := entry.body, RoundSaved | JobChanged) and body.model_digest == digest:
+                return entry.index
+            if isinstance(body, JobChanged) and body.is_new_job:
+                break
+        return None
 
     async def _find_saved_round(self, round_id: int) -> tuple[Entry, RoundSaved]:
         found = await bisect_saved_rounds(self._log, lambda _, body: body.round_id >= round_id)

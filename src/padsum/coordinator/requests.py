@@ -144,7 +144,10 @@ class GetLogSummary(BaseRequest, frozen=True):
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
-    """`abandon_reason` is None for a saved round, and `job_round_count` is that of its RoundSaved entry."""
+    """`abandon_reason` is None for a saved round, and `job_round_count` is that of its RoundSaved entry.
+
+    If a recovery directly follows the round, the job continues from the model of the entry `restored_index`.
+    """
 
     round_id: int
     entry_index: int
@@ -153,6 +156,7 @@ class RoundInfo(msgspec.Struct, frozen=True):
     drawn_key_bytes: int
     abandon_reason: str | None
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
+    restored_index: int | None = None
 
 
 # "ended" is an earlier job whose last model is gone, or one at a hospital, which may have missed its last rounds.

@@ -85,9 +85,12 @@ async def fetch_job_results(source: ResultSource, job_reference: str | None) -> 
     participation, before_index = Participation(model.progress), job.version_index + 1
     round_ids = range(job.first_round_id or 0, (model.progress.last_round_id or -1) + 1)
     later: RoundInfo | None = None
+    last_kept_index = job.version_index
     while job.round_count and round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
         for item in rounds:
-            if item.round_id in round_ids and item.abandon_reason is None:
+            if item.restored_index and item.entry_index <= last_kept_index:
+                last_kept_index = item.restored_index
+            if item.entry_index <= last_kept_index and item.round_id in round_ids and item.abandon_reason is None:
                 # A probe or a rejected sum repeats the `job_round_count` of the round before it.
                 if later and (later.job_round_count is msgspec.UNSET or later.job_round_count != item.job_round_count):
                     participation.add_round(later.round_id, later.participant_ids)
