@@ -199,13 +199,18 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
         for entry in summary.unknown_entries
         if summary is kept or lacks_entry(kept.report.local, build_milestone(entry))
     ]
-    if (entry := max(entries, key=lambda entry: entry.index, default=None)) is not None:
-        description = f"log entry {entry.index}"
+    entries.sort(key=lambda entry: entry.index, reverse=True)
+    for entry in entries:
         if isinstance(entry.body, RoundSaved | RoundClosed):
-            description = f"round {entry.body.round_id}"
-        elif isinstance(entry.body, JobChanged):
-            description = f"the job as {entry.body.status}"
-        yield f"- Hospitals have seen {description}, at {format_wall_time(entry.wall_time)}."
+            yield f"- Hospitals have seen round {entry.body.round_id}, at {format_wall_time(entry.wall_time)}."
+            break
+    # A hospital presents only its latest entry, which may have no round ID.
+    if entries and not isinstance(body := (entry := entries[0]).body, RoundSaved | RoundClosed):
+        description = f"the job as {body.status}" if isinstance(body, JobChanged) else f"log entry {entry.index}"
+        line = f"- Hospitals have seen {description}, at {format_wall_time(entry.wall_time)}."
+        if entry.index > (last_index := kept.report.local.last.index) + 1:
+            line += f" That is entry {entry.index}; the remaining log ends at {last_index}. Rounds between are lost."
+        yield line
 
 
 def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:

@@ -1,0 +1,26 @@
+from padsum.coordinator.requests import LogSummary
+from padsum.operations.recovery import RecoveryPlan, describe_loss
+from padsum.protocol.log import Entry, JobChanged, RoundSaved
+from padsum.replication.messages import LocalState, Report
+from padsum.replication.records import LogPosition
+
+PAUSE_ENTRY = Entry(300, b"", 1, 0, 0.0, JobChanged("paused", b"", False))
+
+
+def describe_unknown_entries(*entries):
+    report = Report(replica_id=0, incarnation=1, local=LocalState(last=LogPosition(50, b"")))
+    summary = LogSummary(
+        report=report, wall_time=0.0, round_id=20, jobs=[], unknown_entries=entries, witnessed_task_ids=set()
+    )
+    return "\n".join(describe_loss(RecoveryPlan(summary, [summary])))
+
+
+def test_lost_pause_is_listed_with_the_entries_before_it():
+    text = describe_unknown_entries(PAUSE_ENTRY)
+    assert "Hospitals have seen the job as paused" in text
+    assert "That is entry 300; the remaining log ends at 50. Rounds between are lost." in text
+
+
+def test_lost_pause_does_not_hide_a_round_that_another_hospital_holds():
+    round_entry = Entry(298, b"", 1, 0, 0.0, RoundSaved(140, (1,), 1, b"", b"", False))
+    assert "Hospitals have seen round 140" in describe_unknown_entries(PAUSE_ENTRY, round_entry)
