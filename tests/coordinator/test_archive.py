@@ -121,8 +121,8 @@ def append_checkpoint(log, model, round_id, **progress_fields):
     return model
 
 
-def start_job(log, name, job_number=1):
-    model = create_model(JobSpec(name=name, parameter_count=1000, rounds=3), job_number=job_number)
+def start_job(log, name, job_number=1, round_count=3):
+    model = create_model(JobSpec(name=name, parameter_count=1000, rounds=round_count), job_number=job_number)
     log.blobs[model.digest] = model.serialize()
     log.append_entry(JobChanged("running", model.digest, True))
     log.state.index = len(log.entries)

@@ -78,6 +78,10 @@ class JobIndex:
             self._content = replace(content, jobs=tuple(jobs), timeline=timeline)
             return self._content.jobs
 
+    def get_cached_jobs(self, entry_hash: bytes) -> tuple[JobInfo, ...]:
+        """Return the jobs without reading the log, or none unless the index ends at the entry with `entry_hash`."""
+        return self._content.jobs if self._content.entry_hash == entry_hash else ()
+
     async def get_timeline(self) -> tuple[tuple[JobInfo, ...], Timeline]:
         """Return all jobs, and the timeline of the last one."""
         return await self.list_jobs(), self._content.timeline

@@ -77,16 +77,25 @@ class BackupLog:
         self.segments, self._blobs = store.segments, store.blobs
         self.segments.known_hashes = {self.state.entry_hash}
 
-    async def check_last_entry(self) -> None:
+    async def check_last_entry(self, *, may_be_unreadable: bool = False) -> None:
         try:
             entries = await self.read_entries(self.state.index, 1) if self.state.index else []
         except BackupError:
+            if may_be_unreadable:
+                return
             entries = []
         if [entry.entry_hash for entry in entries] != [self.state.entry_hash]:
             raise BackupError(f"{self.directory} is incomplete: its log does not reach index={self.state.index}")
 
     def find_unreadable_index(self) -> int | None:
         """Return the index of the first entry that is missing or uncorrectable. This blocks."""
+        for first_index in range(1, self.state.index + 1, self.segments.entry_count):
+            if indexes := self._find_unreadable_range(first_index):
+                return indexes.start
+        return None
+
+    def _find_unreadable_range(self, first_index: int) -> range:
+        """Return the unreadable end of the segment that starts at `first_index`. It may be empty."""
 
         def is_unreadable(index: int) -> bool:
             """A read fails for every entry from the first damaged one to the end of its segment."""
@@ -96,11 +105,9 @@ class BackupLog:
                 return True
             return False
 
-        for first_index in range(1, self.state.index + 1, self.segments.entry_count):
-            indexes = range(first_index, self.state.index + 1)[: self.segments.entry_count]
-            if is_unreadable(indexes[-1]):
-                return first_index + bisect_left(indexes[:-1], True, key=is_unreadable)
-        return None
+        indexes = range(first_index, self.state.index + 1)[: self.segments.entry_count]
+        readable_count = bisect_left(indexes, True, key=is_unreadable) if is_unreadable(indexes[-1]) else len(indexes)
+        return indexes[readable_count:]
 
     def set_last_index(self, index: int) -> None:
         """Ignore the entries after `index`, as if the backup had been made then. This blocks, and changes no file."""
@@ -112,6 +119,15 @@ class BackupLog:
             return [record.entry for record in await asyncio.to_thread(self.segments.read_records, first_index, count)]
         except DamagedLogError as error:
             raise BackupError(f"{self.segments.get_path(error.first_index)} is missing or corrupt") from None
+
+    async def read_intact_entries(self, first_index: int, count: int) -> list[Entry]:
+        """Like `read_entries`, but omit each segment's entries from its first damaged one on."""
+        entries, end_index = [], min(first_index + count, self.state.index + 1)
+        for segment_start in range(self.segments.get_start(first_index), end_index, self.segments.entry_count):
+            unreadable = await asyncio.to_thread(self._find_unreadable_range, segment_start)
+            if indexes := range(max(first_index, segment_start), min(end_index, unreadable.start)):
+                entries += await self.read_entries(indexes.start, len(indexes))
+        return entries
 
     async def read_blob(self, digest: bytes) -> bytes:
         if (data := await asyncio.to_thread(self._blobs.read_blob, digest)) is None:

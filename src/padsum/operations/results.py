@@ -17,6 +17,7 @@ from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.learning.report.participation import Participation
 from padsum.learning.weights import Weights, get_weights
+from padsum.operations.backup_archive import BackupArchive
 from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
 from padsum.operations.client import OperatorClient
 from padsum.operations.site_results import SiteResults
@@ -30,8 +31,8 @@ async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
     """`directory` is a backup, an operator's or a hospital's bundle, or holds a federation's bundles."""
     if (directory / MANIFEST_FILE_NAME).exists():
         backup = BackupLog(directory)
-        await backup.check_last_entry()
-        yield Archive(backup, directory)
+        await backup.check_last_entry(may_be_unreadable=True)
+        yield BackupArchive(backup)
     elif is_hospital_bundle(directory):
         yield SiteResults(load_hospital_config(directory))
     else:
