@@ -113,6 +113,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
 - [A job update left a stale control variate](control-variates-after-update.md)
 - [Costs that only a hospital's own ledger had](costs-lost-with-a-ledger.md)
+- [One damaged log entry blocked every export from a backup](damaged-backup-blocked-every-export.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
 - [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
 - [A damaged control variate spoiled the model](damaged-feedback.md)
@@ -209,6 +210,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site showed a lifetime epsilon of 0 after a job without privacy](lifetime-epsilon-without-privacy.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
+- [`padsum recover` showed no extent of a loss that ended with a pause](lost-pause-hid-lost-rounds.md)
 - [A recovery undid a lowered epsilon](lost-revision.md)
 - [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
 - [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
@@ -289,6 +291,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
 - [A running replica ignored a leader of a lower generation](replica-of-a-forgotten-generation.md)
 - [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
+- [The report counted rounds that a recovery had discarded](report-counted-discarded-rounds.md)
 - [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
 - [A full coordinator could not follow a prune if a checkpoint exceeded its reserve](reserve-smaller-than-a-checkpoint.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
