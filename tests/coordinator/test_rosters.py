@@ -22,7 +22,8 @@ from padsum.storage import write_durably
 from padsum.transport import sessions
 from padsum.transport.pem import read_certificate
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError
-from tests.support.waiting import WAIT_TIMEOUT_S
+from tests.support.hung_disk import block_fsync
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 
 @pytest.fixture
@@ -34,7 +35,7 @@ def config(tmp_path, monkeypatch):
     return config
 
 
-def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
+async def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
     def write_file(path, content):
         if is_full:
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -47,13 +48,34 @@ def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
     rosters.offer_roster(signed_roster := authority.read_roster())
 
     assert sessions.get_revoked_etcd_serials() == set(signed_roster.roster.revoked_etcd_serials)
+    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
     assert read_latest_roster(config) == config.signed_roster
     is_full = False
     rosters.store_roster()
+    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
     assert read_latest_roster(config) == signed_roster
 
 
-def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
+async def test_revocation_holds_on_a_hung_disk_and_rosters_are_stored_in_order(config):
+    authority = load_authority(config.bundle_directory.parent)
+    membership.remove_member(authority, "hospital-7")
+    earlier = authority.read_roster()
+    membership.remove_member(authority, "coordinator-2")
+    later = authority.read_roster()
+    service = operator.OperatorService(config, mock.Mock(state=LogState()), mock.Mock(), lambda: None)
+
+    with block_fsync() as descriptors:
+        service.rosters.offer_roster(earlier)
+        await wait_until_async(lambda: descriptors)
+        await service.handle_request(requests.OfferRoster(later))
+        assert sessions.get_revoked_etcd_serials() == set(later.roster.revoked_etcd_serials)
+        assert len(descriptors) == 1
+
+    await service.rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    assert read_latest_roster(config) == later
+
+
+async def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
     authority, committed = load_authority(config.bundle_directory.parent), None
     restored = load_authority(shutil.copytree(authority.directory, tmp_path / "restored/authority").parent)
     membership.remove_member(authority, "7")
@@ -61,10 +83,12 @@ def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
         membership.add_hospital(restored, HospitalSpec())
     rosters = LatestRoster(config, lambda: committed)
     rosters.offer_roster(restored.read_roster())
+    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
 
     committed = authority.read_roster()
 
     rosters.store_roster()
+    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
     assert rosters.signed_roster == read_latest_roster(config) == committed
     with pytest.raises(ProtocolError, match="lacks the removal of hospital-7"):
         rosters.offer_roster(restored.read_roster())

@@ -14,6 +14,9 @@ from padsum.replication.errors import DamagedLogError, FormatVersionError, Repli
 from padsum.replication.records import Ballot, Record
 from padsum.replication.segments import Versioned, encode_frame
 from padsum.replication.transfer import copy_log, read_batch
+from padsum.storage import sync_directory
+from tests.support.hung_disk import block_fsync
+from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.usefixtures("short_segments")
 SIGNER = Signer(generate_signing_key())
@@ -55,6 +58,27 @@ async def test_write_cut_at_any_byte_leaves_log_that_opens_and_grows(tmp_path):
             assert appended.entry.term == 2
     assert last_indexes == sorted(last_indexes)
     assert set(last_indexes) == {8, 9, 10}
+
+
+@pytest.mark.xfail(reason="a cancelled write is awaited without a timeout", strict=True, raises=AssertionError)
+async def test_cancellation_closes_the_store_although_a_write_hangs(tmp_path, monkeypatch):
+    async def run_store():
+        async with store:
+            opened.set()
+            await blocked.wait()
+            await store.run_write(lambda: sync_directory(tmp_path))
+
+    store, opened, blocked = RoundStore(tmp_path), asyncio.Event(), asyncio.Event()
+    task = asyncio.create_task(run_store())
+    await wait_until_async(opened.is_set)
+    monkeypatch.setattr("padsum.replication.store.WRITE_TIMEOUT_S", 0.1)
+    with block_fsync() as descriptors:
+        blocked.set()
+        await wait_until_async(lambda: descriptors)
+        task.cancel()
+        done, _ = await asyncio.wait([task], timeout=1.0)
+    await asyncio.wait([task])
+    assert done
 
 
 async def test_open_reads_only_last_segments(tmp_path, monkeypatch):

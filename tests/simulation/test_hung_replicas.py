@@ -23,6 +23,13 @@ def simulation():
     return simulation
 
 
+def create_five_coordinator_simulation(interval_s):
+    simulation = next(item for item in map(Simulation, itertools.count()) if len(item.coordinators) == 5)
+    simulation.settings = replace(simulation.settings, interval_s=interval_s)
+    simulation.key_service.rates = dict.fromkeys(simulation.key_rates, 1e4)
+    return simulation
+
+
 def restart_machines(*machines):
     for machine in machines:
         machine.stop()
@@ -198,7 +205,34 @@ def test_stopping_leader_hands_over_although_its_first_successor_stops_too():
         for machine in simulation.coordinators:
             machine.start()
 
-    simulation = next(item for item in map(Simulation, itertools.count()) if len(item.coordinators) == 5)
-    simulation.settings = replace(simulation.settings, interval_s=0.0)
-    simulation.key_service.rates = dict.fromkeys(simulation.key_rates, 1e4)
+    simulation = create_five_coordinator_simulation(interval_s=0.0)
     simulation.run(run_faults)
+
+
+@pytest.mark.parametrize(
+    "stops_follower",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(reason="an exclusion awaits the leader's disk", strict=True, raises=AssertionError),
+        ),
+    ],
+)
+def test_rounds_continue_on_three_of_five_coordinators_if_the_leaders_disk_hangs(stops_follower):
+    def run_faults(simulation):
+        leader, *_, follower = run_until_healthy(simulation)
+        run_until_saved(simulation, 2)
+        saved_at = simulation.timeline.now
+        simulation.timeline.run_until(saved_at + 0.8)
+        leader.disk.is_hung = True
+        if stops_follower:
+            follower.stop()
+        run_until_saved(simulation, 1)
+        gaps_s.append(simulation.timeline.now - saved_at)
+        leader.disk.is_hung = False
+        follower.start()
+
+    simulation, gaps_s = create_five_coordinator_simulation(interval_s=4.0), []
+    simulation.run(run_faults)
+    assert max(gaps_s) < 10

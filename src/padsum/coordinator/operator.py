@@ -100,10 +100,15 @@ class OperatorService:
 
     async def run(self) -> None:
         """Maintain the roster, the job index and the prunes until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._synchronize_roster())
-            tasks.create_task(self._maintain_job_index())
-            tasks.create_task(complete_prunes(self._replica, self.archive))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._synchronize_roster())
+                tasks.create_task(self._maintain_job_index())
+                tasks.create_task(complete_prunes(self._replica, self.archive))
+        except asyncio.CancelledError:
+            # No write may outlast the directory lock.
+            await self.rosters.writer.wait_for_writes(timeout_s=None)
+            raise
 
     async def _maintain_job_index(self) -> None:
         while True:
@@ -203,6 +208,7 @@ class OperatorService:
                 return self.rosters.signed_roster
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
+                await self.rosters.writer.wait_for_writes()
                 return None
             case maintenance_requests.GetLogPosition():
                 await self._confirm_term()

@@ -7,9 +7,8 @@ hospitals may hold a roster that the log has lost.
 import logging
 from collections.abc import Callable
 
-import msgspec
-
-from padsum.config.nodes import ROSTER_FILE_NAME, CoordinatorConfig, read_latest_roster
+from padsum.config.nodes import CoordinatorConfig, read_latest_roster
+from padsum.config.roster_writer import RosterWriter
 from padsum.protocol.roster import SignedRoster, check_successor, find_conflict
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.sessions import revoke_etcd_serials, revoke_keys
@@ -26,12 +25,11 @@ class LatestRoster:
         get_committed: Callable[[], SignedRoster | None],
         write_file: FileWriter = write_durably,
     ) -> None:
-        self._write_file = write_file
         self._config = config
         self._get_committed = get_committed
         self._committed: SignedRoster | None = None
-        self._stored = self._failed = read_latest_roster(config)
-        self._apply_roster(self._stored)
+        self._apply_roster(stored := read_latest_roster(config))
+        self.writer = RosterWriter(config.data_directory, stored, write_file)
 
     @property
     def signed_roster(self) -> SignedRoster:
@@ -51,16 +49,8 @@ class LatestRoster:
             self.store_roster()
 
     def store_roster(self) -> None:
-        """Call this repeatedly. A full disk does not delay a revocation, so the file can be outdated."""
-        if (latest := self.signed_roster) is self._stored:
-            return
-        try:
-            self._write_file(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(latest))
-            self._stored = latest
-        except OSError as error:
-            if latest is not self._failed:
-                self._failed = latest
-                logger.error("cannot store roster version=%d yet: %s", latest.roster.version, error)
+        """Call this repeatedly. A full or hung disk does not delay a revocation, so the file can be outdated."""
+        self.writer.schedule_write(self.signed_roster)
 
     def _apply_roster(self, signed_roster: SignedRoster) -> None:
         self._latest = signed_roster

@@ -83,6 +83,7 @@ def create_application(
             membership.update_roster(signed)
         except ProtocolError as error:
             raise ApiError(400, str(error)) from None
+        await membership.writer.wait_for_writes()
         return await get_health(request)
 
     async def handle_batch_call(request: web.Request) -> web.Response:

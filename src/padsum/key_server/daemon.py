@@ -58,7 +58,10 @@ async def run_key_server(
         observer.record(NodeStarted(config.name))
         service = KeyService(links or create_link_table(config), observer)
         list_warnings = partial(_list_warnings, config, observer)
-        application = create_application(service, Membership(config, service), config.name, list_warnings)
+        membership = Membership(config, service)
+        # The roster file marks the first start for `create_link_table`, so it precedes the first delivery.
+        await membership.writer.wait_for_writes(timeout_s=None)
+        application = create_application(service, membership, config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):
             try:
@@ -68,6 +71,8 @@ async def run_key_server(
                     service.copies.void_overdue(service.links.clock())
             except asyncio.CancelledError:
                 await service.drain.wait_until_unused(service.links.clock)
+                # No write may outlast the directory lock.
+                await membership.writer.wait_for_writes(timeout_s=None)
                 raise
             finally:
                 observer.record(KeyTotals(*service.links.get_totals()))

@@ -2,12 +2,10 @@
 
 import logging
 
-import msgspec
-
-from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
+from padsum.config.nodes import KeyServerConfig, read_latest_roster
+from padsum.config.roster_writer import RosterWriter
 from padsum.key_server.service import KeyService
 from padsum.protocol.roster import SignedRoster, check_successor
-from padsum.storage import write_durably
 from padsum.transport.sessions import revoke_keys
 
 logger = logging.getLogger(__name__)
@@ -17,6 +15,7 @@ class Membership:
     def __init__(self, config: KeyServerConfig, service: KeyService) -> None:
         self._config = config
         self._service = service
+        self.writer = RosterWriter(config.data_directory)
         self._apply_roster(read_latest_roster(config))
 
     def update_roster(self, signed: SignedRoster) -> None:
@@ -30,8 +29,5 @@ class Membership:
         revoke_keys(self.roster.revoked_keys or ())
         self._service.links.set_hospitals(self.roster.hospital_ids)
         self._service.copies.void_nonmembers(self.roster.hospital_ids)
-        try:
-            write_durably(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed))
-        except OSError as error:
-            # A full disk must not delay a lockout. After a restart the hospitals send the roster again.
-            logger.error("cannot store roster version=%d: %s", self.roster.version, error)
+        # A full or hung disk must not delay a lockout. After a restart the hospitals send the roster again.
+        self.writer.schedule_write(signed)
