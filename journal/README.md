@@ -185,6 +185,8 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [Removing too many hubs stopped all rounds](hub-cannot-be-replaced.md)
 - [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
+- [A leader's hung disk and a dead follower pause the rounds (open)](hung-leader-with-a-dead-follower.md)
+- [A server with a hung write does not exit on SIGTERM (open)](hung-write-blocks-the-exit.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
 - [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
@@ -317,6 +319,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A change of the roster cost a round, and its repetition waited for one](roster-change-cost-a-round.md)
 - [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
+- [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
 - [A route that broke only uploads stopped all rounds](route-that-breaks-uploads.md)
 - [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
