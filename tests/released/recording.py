@@ -103,7 +103,10 @@ class Release:
         return {}
 
     def wait_for_rounds(self, round_count):
-        expected_count = self.get_status().get("saved_round_count", 0) + round_count
+        status = wait_until(self.get_status, "a coordinator answers")
+        self.wait_for_saved_count(status["saved_round_count"] + round_count)
+
+    def wait_for_saved_count(self, expected_count):
         wait_until(lambda: self.get_status().get("saved_round_count", 0) >= expected_count, "the release saves rounds")
 
     def pause_job(self):
@@ -111,19 +114,40 @@ class Release:
 
         def get_idle_status():
             status = self.get_status()
-            return status if status["waiting_cause"] == "job" and not status.get("active_rounds") else None
+            return status if status.get("waiting_cause") == "job" and not status.get("active_rounds") else None
 
         self.run_command("job pause federation")
         return wait_until(get_idle_status, "the last round has ended")
 
     @contextlib.contextmanager
-    def start_federation(self, arguments="up federation"):
+    def start_federation(self, arguments="up federation", stderr=None):
         command = [sys.executable, "-m", "padsum", *arguments.split()]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, **self.process_options) as process:
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=stderr, **self.process_options) as process:
             try:
-                yield
+                yield process
             finally:
                 process.send_signal(signal.SIGINT)
+
+    @contextlib.contextmanager
+    def start_new_federation(self):
+        """Run `init` and `up`. No process reserves the ports between them, so repeat both if one has been taken."""
+        error_path = self.directory / "up-stderr.log"
+        while True:
+            self.run_command("init federation.toml --output federation")
+            with error_path.open("w") as stderr, self.start_federation(stderr=stderr) as process:
+                # `up` reserves all ports before it starts the first daemon.
+                wait_until(
+                    lambda: process.poll() is not None or any(self.directory.glob("federation/logs/*.log")),
+                    "`up` starts a daemon or exits",
+                )
+                if process.returncode is None:
+                    try:
+                        yield
+                    finally:
+                        sys.stderr.write(error_path.read_text())
+                    return
+            assert "is in use" in error_path.read_text(), error_path.read_text()
+            shutil.rmtree(self.directory / "federation")
 
 
 def finish_first_job(release, records_results):
@@ -177,9 +201,8 @@ def record_federation(
     evaluation_interval = 5 if is_first else round_count // 3
     federation_text = FEDERATION.format(round_count=round_count, evaluation_interval=evaluation_interval)
     (directory / "federation.toml").write_text(federation_text + settings)
-    run_command("init federation.toml --output federation")
-    with release.start_federation():
-        release.wait_for_rounds(12)
+    with release.start_new_federation():
+        release.wait_for_saved_count(12)
         if not is_first:
             finish_first_job(release, records_results)
             run_command(

@@ -14,12 +14,13 @@ import safetensors.numpy
 
 from padsum.api import fetch_model
 from padsum.api.calls import call_coordinators, read_results
-from padsum.config.nodes import load_hospital_config
+from padsum.config.nodes import NodeConfig, list_listen_addresses, load_hospital_config, load_node_config
 from padsum.hospital.state import read_state
 from padsum.launcher.cluster import list_daemon_names
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.weights import load_weights, serialize_weights
 from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.operations.ports import PortAllocator
 from padsum.operations.results import fetch_weights, serialize_aggregate
 from padsum.transport.framing import PROTOCOL_VERSION
 from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
@@ -114,8 +115,41 @@ class Nodes:
         return wait_until(get_expected_status, description)
 
 
+def reserve_ports(port_allocator, federation_directory):
+    """Return whether `port_allocator` now holds every port of the federation."""
+    names = list_daemon_names(federation_directory)
+    configs = (load_node_config(federation_directory / name, NodeConfig) for name in names)
+    addresses = (address for config in configs for address in list_listen_addresses(config).values())
+    return all(map(port_allocator.reserve_address, addresses))
+
+
+@pytest.fixture(scope="module")
+def module_port_allocator():
+    with PortAllocator() as port_allocator:
+        yield port_allocator
+
+
+def test_recording_starts_after_another_process_has_taken_its_ports(module_port_allocator, tmp_path):
+    class CollidingRelease(Release):
+        init_count = 0
+
+        def run_command(self, arguments):
+            output = super().run_command(arguments)
+            if arguments.startswith("init"):
+                self.init_count += 1
+                if self.init_count == 1:
+                    reserve_ports(module_port_allocator, tmp_path / "federation")
+            return output
+
+    release = CollidingRelease(FIRST_COMMIT, tmp_path)
+    if not release.extract_source():
+        pytest.skip(f"this checkout lacks commit {release.commit}")
+    with record_federation(release):
+        assert release.init_count >= 2
+
+
 @pytest.fixture(scope="module", params=RELEASED_COMMITS)
-def recording(request, tmp_path_factory):
+def recording(request, tmp_path_factory, module_port_allocator):
     """A federation after the changelog's first step, with the release's last status, exports and ledgers."""
     directory = tmp_path_factory.mktemp("release")
     release = Release(request.param, directory)
@@ -126,6 +160,8 @@ def recording(request, tmp_path_factory):
         release.run_command("backup federation backup")
         options = release.process_options
         exports = export_rounds("federation", directory / "exports", status["version_round_id"], **options)
+    # `up` has released the ports, and daemons that are started one by one reserve none.
+    wait_until(lambda: reserve_ports(module_port_allocator, directory / "federation"), "the ports are reserved")
     assert sum(name.startswith("aggregate") for name in exports) == status["saved_round_count"]
     assert sum(name.startswith("round") for name in exports) >= status["saved_round_count"]
     for name in STATE_NAMES:
