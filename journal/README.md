@@ -104,6 +104,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
 - [A burst of connections at one port ended handshakes at another](burst-at-one-port-ended-handshakes.md)
 - [An entry whose write had been cancelled was overwritten without a copy](cancelled-write-was-not-archived.md)
+- [The simulation's checker forgot rounds that a recovery had kept](checker-forgot-saved-rounds.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)

@@ -6,12 +6,24 @@ The data was constructed: that patient's feature was 1,500 times the others'.
 
 **Cause.** padsum gives the prediction process [no record](patient-independence.md), but a client reads its own files there too. One patient can then change every score.
 
+**Failed attempt.** The whole hospital's statistic was bounded, as its update is: `get_max_label_weight` returned 0.32 for such jobs. One patient can then change
+the training, validation and test values together, and still spend only one budget. But no report showed an AUC any more. The table has five simulated jobs per row,
+with a fixed linear `predict`, a prevalence of 30% and 150 test patients per hospital.
+
+| Labels, hospitals | Labels with an AUC (median width of its interval) | With the bound |
+|---|---|---|
+| 1, 40 | 5 of 5 (0.11) | 0 |
+| 1, 12 | 5 of 5 (0.15) | 0 |
+| 14, 40 | 70 of 70 (0.07) | 0 |
+| 14, 12 | 70 of 70 (0.17) | 0 |
+
+That would remove the evaluation of every Flower client, also of those that leak nothing, so it was not kept.
+
 **Still open.** The manual says that `predict` must use only its arguments and public constants. Nothing enforces that. These options were reasoned, not built:
 
 | Option | Why not |
 |---|---|
 | Hide the site's files from that process | An unmodified `client_fn` would fail. |
-| Bound the whole hospital's statistic, as for its update | Every Flower client's statistics would have several times the noise. |
 | Compare scores on random rows with the operator's | The refusal would depend on the records too. |
 
 **Test.** The expected failure `test_private_scores_do_not_depend_on_a_training_record`.

@@ -6,6 +6,9 @@ issue yet. Remove a lead when it has been tried.
 **Replication**
 
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
+  It now repeats its start after one. Release 0.1.0 also once reported no healthy replicas at its first start.
+- Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
+- Three in-process replicas once sent no reply for 3 s, in a test on two cores.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
 
@@ -13,6 +16,7 @@ issue yet. Remove a lead when it has been tried.
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
 - A recovery also charges sites that had refused the job.
+- After job extensions, a running hospital's ledger exceeded the status's cost, within its budget. Reservations are the likely cause.
 
 **Key**
 
@@ -22,6 +26,8 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
+- A Flower array that starts as integers, such as a bias of `np.array([0])`, stays local even if `fit` returns floating-point values for it.
+- Without `get_parameters`, a bfloat16 model may end the search for variances silently.
 - In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
 **Not covered by any recorded history:** power failures, hung reads, clock jumps, large models, the graph scheme, exhausted inodes, and 100 hospitals or more.

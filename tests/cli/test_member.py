@@ -153,6 +153,16 @@ def test_removed_hub_is_replaced_despite_key_devices(tmp_path):
     assert len(peer_ids) > load_authority(tmp_path).federation.get_policy().collusion_threshold
 
 
+@pytest.mark.xfail(reason="a hospital's bundle names no scheme or graph_degree", strict=True, raises=AssertionError)
+def test_removed_hubs_are_replaced_for_the_graph_scheme(tmp_path):
+    rounds = RoundSettings(scheme="graph", graph_degree=3)
+    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=4), rounds=rounds), tmp_path)
+    for hub in "01":
+        CliRunner().invoke(app, ["remove", str(tmp_path), hub, "--offline"], catch_exceptions=False)
+    config, roster = load_hospital_config(tmp_path / "hospital-13"), load_authority(tmp_path).read_roster().roster
+    assert sum(key < get_hub_end_id(config, roster) for key in roster.hospital_ids) >= rounds.graph_degree
+
+
 def test_removal_of_a_hub_is_published_despite_an_unreadable_hospital_table(tmp_path, monkeypatch):
     provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=2)), tmp_path)
     publisher = Publisher(tmp_path)

@@ -84,7 +84,10 @@ class HungLeaderSimulation(SmallRecoverySimulation):
     [
         0,
         pytest.param(
-            13, marks=pytest.mark.xfail(reason="a late change of leader costs the buffered key", raises=ViolationError)
+            13,
+            marks=pytest.mark.xfail(
+                reason="a late change of leader costs the buffered key", strict=True, raises=ViolationError
+            ),
         ),
     ],
 )
