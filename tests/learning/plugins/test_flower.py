@@ -1,4 +1,6 @@
+import gc
 import sys
+import weakref
 from contextlib import closing, nullcontext
 from dataclasses import replace
 from functools import partial
@@ -326,6 +328,42 @@ class DecayingClient(NumPyClient):
 def test_client_function_is_called_for_each_fit(context, target, expected_steps):
     trainer = create_flower_trainer(target, context)
     assert [trainer.train(np.zeros(1, np.float32), EXAMPLES, 0).item() for _ in range(2)] == expected_steps
+
+
+def train_twice_with_unrepeatable_function(client, context):
+    clients = [client]
+    trainer = create_flower_trainer(lambda context: clients.pop(), context)
+    return [trainer.train(np.zeros(1, np.float32), EXAMPLES, 0).item() for _ in range(2)]
+
+
+def test_client_function_that_runs_once_per_process_trains(context):
+    client = FitOnlyClient()
+    client.get_parameters = lambda config: [np.zeros(1)]
+    assert train_twice_with_unrepeatable_function(client, context) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new client would need a new process for each fit")
+def test_client_function_that_runs_once_per_process_has_no_stale_state(context):
+    assert train_twice_with_unrepeatable_function(DecayingClient(), context) == [0.5, 0.5]
+
+
+def test_client_in_a_reference_cycle_is_freed_before_the_next_one(context):
+    live_clients, live_counts = weakref.WeakSet(), []
+
+    def create_client(context):
+        live_counts.append(len(live_clients))
+        live_clients.add(client := DecayingClient())
+        client.callback = client.fit
+        return client
+
+    gc.disable()
+    try:
+        trainer = create_flower_trainer(create_client, context)
+        for _ in range(3):
+            trainer.train(np.zeros(1, np.float32), EXAMPLES, 0)
+    finally:
+        gc.enable()
+    assert live_counts[2:] == [0, 0]
 
 
 def test_context_state_outlives_each_client(context):

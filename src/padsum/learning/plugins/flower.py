@@ -1,6 +1,8 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
+import gc
 import inspect
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial
@@ -26,6 +28,8 @@ from padsum.learning.trainer import (
 
 INITIAL_PARAMETERS_OPTION: Final = "initial-parameters"
 
+logger = logging.getLogger(__name__)
+
 
 class FlowerTrainer:
     """Flattens the client's floating-point arrays. Integer arrays, such as batch counters, stay local.
@@ -38,6 +42,7 @@ class FlowerTrainer:
     def __init__(self, get_client: Callable[[], Any], context: TrainerContext) -> None:
         self._get_client = get_client
         self._client = _unwrap_client(get_client())
+        self._has_replaced_client = False
         self._config: dict[str, bool | bytes | float | int | str] = dict(context.options)
         names, arrays = _get_initial_arrays(self._client, context)
         self._templates = [np.array(array) for array in arrays]
@@ -69,8 +74,7 @@ class FlowerTrainer:
         return self._initial_parameters
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        vars(self).pop("_client", None)  # Two clients may not fit into a GPU's memory.
-        self._client = _unwrap_client(self._get_client())
+        self._replace_client()
         arrays, _, _ = self._client.fit(self._restore_arrays(parameters), dict(self._config))
         flat_parameters = self._flatten_arrays(arrays)
         self._templates = [
@@ -84,6 +88,21 @@ class FlowerTrainer:
             raise PredictionUnsupportedError("the Flower client has no predict(arrays, features)")
         scores = np.asarray(predict(self._restore_arrays(parameters), features), np.float32)
         return scores[:, None] if scores.ndim == 1 else scores
+
+    def _replace_client(self) -> None:
+        """Keep the first client until `client_fn` has succeeded twice, since it may run only once per process."""
+        if self._has_replaced_client:
+            vars(self).pop("_client", None)
+            gc.collect()  # A client in a reference cycle would keep its data and GPU memory for many rounds.
+        try:
+            client = _unwrap_client(self._get_client())
+        except Exception as error:
+            if self._has_replaced_client:
+                raise
+            logger.warning("client_fn cannot be repeated in this process, so its first client is reused: %s", error)
+        else:
+            self._has_replaced_client = client is not vars(self).get("_client")
+            self._client = client
 
     def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
         """Without `context.tensors`, this searches, and may leave a sentinel in copies of the client's state."""
