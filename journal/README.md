@@ -158,7 +158,9 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
+- [A `client_fn` that runs once per process never trained](flower-client-function-ran-once.md)
 - [One Flower client served a whole job](flower-client-reused.md)
+- [Replaced Flower clients stayed in memory](flower-clients-stayed-in-memory.md)
 - [A `get_parameters` that takes only keywords failed `job start`](flower-keyword-config.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
@@ -322,6 +324,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
+- [A route fault hides a failed etcd member from a rolling restart (open)](route-fault-hides-etcd-fault.md)
 - [A route that broke only uploads stopped all rounds](route-that-breaks-uploads.md)
 - [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)

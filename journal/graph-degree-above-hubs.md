@@ -11,6 +11,8 @@ one hub's removal stopped all rounds on real processes, and `member remove` did 
 The first version never included one of six sites: if only one fits a round, several are overdue, and the planner did not rank those.
 It now keeps the one that has waited longest.
 
-**Cost.** Such a round has only one site outside the hubs.
+**Cost.** Such a round has only one site outside the hubs. An independent test, by a model, showed that a hub's outage has the same effect: a job's last rounds
+and its test had 11 of 15 connected sites, where the leader had waited before. The planner cannot tell an absent hub from a removed one. The fix stays, since the earlier stall
+was permanent; `test_outage_of_a_hub_excludes_no_other_hospital_from_a_graph` is an expected failure.
 
 **Test.** `test_graph_is_complete_if_fewer_hubs_than_its_degree_remain`.

@@ -8,6 +8,9 @@ issue yet. Remove a lead when it has been tried.
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
   It now repeats its start after one. Release 0.1.0 also once reported no healthy replicas at its first start.
 - Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
+- In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
+- `recover --discard-job` is untested with an interrupt before it signs, and while the model's holder is offline.
+- If only an offline coordinator holds an archived model, `backup` once called it pruned or lost, without naming that coordinator.
 - Three in-process replicas once sent no reply for 3 s, in a test on two cores.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
@@ -28,6 +31,7 @@ issue yet. Remove a lead when it has been tried.
 
 - A Flower array that starts as integers, such as a bias of `np.array([0])`, stays local even if `fit` returns floating-point values for it.
 - Without `get_parameters`, a bfloat16 model may end the search for variances silently.
+- SIGTERM may wait for a hospital's search for variances. A job's pinned source file may fail to load once it is moved.
 - In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
 **Not covered by any recorded history:** power failures, hung reads, clock jumps, large models, the graph scheme, exhausted inodes, and 100 hospitals or more.

@@ -81,3 +81,10 @@ def test_write_in_progress_raises_the_write_latency(monkeypatch):
     timer.disk.write_durably()
 
     assert latencies == [(5.0, 5.0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the most harmful fault is reported")
+def test_route_fault_does_not_hide_a_failed_etcd_member():
+    _, fault = find_fault(build_health(client_count=0, etcd_silence_s=3.0), [build_health()], min_client_count=14)
+
+    assert "etcd" in fault.detail
