@@ -7,6 +7,7 @@ issue yet. Remove a lead when it has been tried.
 
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
   It now repeats its start after one. Release 0.1.0 also once reported no healthy replicas at its first start.
+- `test_second_upgrade_repeats_the_job_changes_of_the_first` once timed out for 0.2.0 on an overloaded machine, before every site had asked for the job update. Its logs were lost, and four repeats passed.
 - Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
 - In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
 - `recover --discard-job` is untested with an interrupt before it signs, and while the model's holder is offline.
