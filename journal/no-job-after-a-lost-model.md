@@ -13,7 +13,7 @@ because an absent coordinator may have the model.
 My first version left the placeholder unsigned. A hospital without its ledger then showed a lifetime epsilon of 0 until the next job.
 The command now signs it. That hospital showed 9.10, against 9.14 with its reservation before the loss. If the command is interrupted, `job update` signs it.
 
-**Cost.** Until the next job, the status warns that no hospital can contribute, and `export` without `--job` gives the placeholder. Every hospital is charged
-the federation's cost of the earlier jobs, even if it missed their rounds. The discarded job's cost is known only to the hospitals' ledgers.
+**Cost.** Until the next job, the status warns that no hospital can contribute, and `export` without `--job` gives the placeholder.
+The discarded job's cost is known only to the hospitals' ledgers.
 
 **Tests.** `test_job_without_any_model_is_discarded_and_its_cost_stays_spent`, and `tests/coordinator/test_job_changes.py`.

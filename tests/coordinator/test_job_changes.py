@@ -1,3 +1,4 @@
+import contextlib
 from unittest import mock
 
 import pytest
@@ -5,6 +6,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator import job_changes, operator, requests
 from padsum.coordinator.maintenance_requests import ModelLoss
+from padsum.coordinator.models import ModelStore
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model, load_model, sign_update
 from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, ModelVersion
@@ -39,6 +41,7 @@ def build_model_store(accepted_loss, remaining_digest):
     models = mock.AsyncMock(accepted_loss=accepted_loss)
     models.get_history.side_effect = BlobUnavailableError
     models.find_remaining_model.return_value = remaining_digest and mock.Mock(digest=remaining_digest)
+    models.is_later_model.return_value = False
     return models
 
 
@@ -61,6 +64,35 @@ async def test_job_is_kept_if_it_is_not_discarded_or_has_a_model(recovered_state
     leadership, models = mock.AsyncMock(), build_model_store(ModelLoss(None, discarded_digest), remaining_digest)
     await job_changes.replace_discarded_job(leadership, recovered_state, models, mock.AsyncMock())
     leadership.commit.assert_not_awaited()
+
+
+@pytest.mark.parametrize(
+    ("loss", "is_accepted"),
+    [
+        (ModelLoss(b"second"), True),
+        (ModelLoss(discarded_digest=b"last"), True),
+        (ModelLoss(b"fourth"), False),
+        (ModelLoss(b"first"), False),
+        (ModelLoss(), False),
+    ],
+)
+async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(recovered_state, loss, is_accepted):
+    # An earlier recovery has returned to b"first".
+    bodies = [JobChanged("running", b"first", is_new_job=True), LogRecovered(50_000, is_forced=True)]
+    bodies += [JobChanged("running", key, is_new_job=False) for key in b"first second third fourth last".split()]
+
+    async def iterate_entries(*_):
+        for body in reversed([*bodies, recovered_state.version_entry.body]):
+            yield mock.Mock(body=body)
+
+    leadership, models = mock.AsyncMock(), build_model_store(loss, b"third")
+    models.is_later_model = ModelStore(mock.Mock(state=recovered_state)).is_later_model
+    with (
+        mock.patch("padsum.coordinator.models.iterate_entries_backwards", iterate_entries),
+        contextlib.suppress(BlobUnavailableError),
+    ):
+        await job_changes.pause_recovered_job(leadership, recovered_state, models)
+    assert leadership.commit.await_count == is_accepted
 
 
 async def test_job_after_a_discarded_one_inherits_the_costs_of_earlier_jobs_without_any_ledger(recovered_state):

@@ -30,7 +30,7 @@ async def pause_recovered_job(leadership: RoundLeadership, state: LogState, mode
 
     Every leader calls this before its first round, so a crash after the recovery's entry cannot skip it. If the
     recovered log lacks a blob of its last model, the job returns to the last model that remains. Raise
-    BlobUnavailableError if that is not the model that the operator has accepted.
+    BlobUnavailableError if that is earlier than the model that the operator has accepted.
     """
     if not _is_job_reissued(state):
         return
@@ -55,6 +55,11 @@ def _is_job_reissued(state: LogState) -> bool:
 
 
 async def _find_accepted_model(state: LogState, models: ModelStore) -> Model | None:
-    model = await models.find_remaining_model()
-    accepted_digests = state.version.digest, models.accepted_loss.remaining_digest
-    return model if model is not None and model.digest in accepted_digests else None
+    """A blob that has become available since the operator's request makes the loss smaller than `accepted_loss`."""
+    model, loss = await models.find_remaining_model(), models.accepted_loss
+    is_accepted = model is not None and (
+        model.digest in (state.version.digest, loss.remaining_digest)
+        or loss.discarded_digest == state.version.digest
+        or await models.is_later_model(model.digest, loss.remaining_digest)
+    )
+    return model if is_accepted else None

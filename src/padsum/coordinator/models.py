@@ -11,7 +11,7 @@ from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory, apply_step
-from padsum.protocol.log import Entry, JobChanged, LogState, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, RoundSaved
 from padsum.protocol.messages import Publish
 from padsum.protocol.model import Model
 from padsum.replication.errors import BlobUnavailableError
@@ -31,7 +31,7 @@ class ModelStore:
         self._history: ModelHistory | None = None
         # The last entry that `_history` includes.
         self.entry_index = 0
-        # From the last ForceRecovery request. After a restart, the operator must repeat that request.
+        # From the last ForceRecovery request. After a restart, `padsum recover` repeats that request.
         self.accepted_loss = ModelLoss()
         self._lock = asyncio.Lock()
 
@@ -54,6 +54,22 @@ class ModelStore:
 
     async def find_remaining_model(self) -> Model | None:
         return await find_remaining_model(self._replica, self.load_model)
+
+    async def is_later_model(self, digest: bytes, earlier_digest: bytes | None) -> bool:
+        """Return whether the last job has logged `digest` after `earlier_digest`, since its last completed recovery."""
+        digests: list[bytes] = []
+        state = self._replica.state
+        async for entry in iterate_entries_backwards(self._replica, max(state.pruned_index, 1), state.index):
+            if isinstance(body := entry.body, LogRecovered) and body.is_forced and digests:
+                # `earlier_digest` may be from the request for that recovery.
+                return False
+            if isinstance(body, RoundSaved | JobChanged):
+                if digests and digests[-1] == earlier_digest != body.model_digest:
+                    break
+                digests.append(body.model_digest)
+                if isinstance(body, JobChanged) and body.is_new_job:
+                    break
+        return digest in digests and digests[-1] == earlier_digest
 
     async def take_history(self, state: LogState) -> ModelHistory | None:
         """Hand the history to a leader, which extends it itself."""

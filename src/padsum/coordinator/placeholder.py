@@ -2,13 +2,16 @@
 
 import contextlib
 import secrets
+from collections.abc import Awaitable, Callable, Sequence
 
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.requests import PrunedError
+from padsum.coordinator.requests import JobInfo
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, compute_parameter_digest, create_model, create_signed_model
+from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import JobStatement, sign_statement
 from padsum.replication.errors import BlobUnavailableError
+from padsum.transport.rpc import RemoteError
 
 # No data set has this backbone, so no hospital trains the job even if coordinators run it.
 PLACEHOLDER_JOB = JobSpec(
@@ -28,10 +31,20 @@ async def create_placeholder_model(archive: Archive) -> GlobalModel:
     The hospitals' ledgers supply the later costs, as after any forced recovery.
     """
     model = create_signed_model(sign_statement(build_placeholder_statement(secrets.token_hex(8), 0), None))
-    for job in reversed((await archive.list_jobs())[:-1]):
-        with contextlib.suppress(BlobUnavailableError, PrunedError):
-            earlier = await archive.get_progress(job.number)
-            costs = earlier.charge_unsaved_rounds(earlier.logged_closed_count).list_logged_costs()
-            costs[earlier.job_id] = earlier.get_patient_costs(costs[earlier.job_id])
-            return model.replace_progress(model.progress.raise_costs(costs).raise_costs(earlier.lost_costs))
-    return model
+    if (earlier := await find_latest_progress((await archive.list_jobs())[:-1], archive.get_progress)) is None:
+        return model
+    costs = earlier.list_logged_costs()
+    costs[earlier.job_id] = earlier.get_patient_costs(costs[earlier.job_id])
+    return model.replace_progress(model.progress.raise_costs(costs).raise_costs(earlier.lost_costs))
+
+
+async def find_latest_progress(
+    jobs: Sequence[JobInfo], get_progress: Callable[[int], Awaitable[JobProgress]]
+) -> JobProgress | None:
+    """Return the progress of the last of `jobs` whose model is readable, with its unsaved rounds charged."""
+    for job in reversed(jobs):
+        # An operator receives BlobUnavailableError as a RemoteError. PrunedError is a subclass of the latter.
+        with contextlib.suppress(BlobUnavailableError, RemoteError):
+            progress = await get_progress(job.number)
+            return progress.charge_unsaved_rounds(progress.logged_closed_count)
+    return None

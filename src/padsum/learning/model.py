@@ -243,7 +243,7 @@ def create_model(
     statement = replace(statement, has_traced_variances=job.has_flower_client or msgspec.UNSET)
     if previous is None:
         return _build_first_version(sign_statement(statement, signer), parameters)
-    model = _build_first_version(sign_statement(_add_earlier_jobs(statement, previous), signer), parameters)
+    model = _build_first_version(sign_statement(add_earlier_jobs(statement, previous), signer), parameters)
     return model.replace_progress(model.progress.raise_costs(previous.lost_costs))
 
 
@@ -340,7 +340,7 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 
 
-def _add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStatement:
+def add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStatement:
     """The spent costs rest on the leader's word, so none may exceed the signed budget, or else the new job's."""
     earlier = _get_statement(previous)
     is_signed = previous.signed_job and previous.signed_job.signature

@@ -88,7 +88,11 @@ async def _read_previous_job(client: OperatorClient) -> JobProgress | None:
         previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)
     except NoJobError:
         return None
-    # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
+    return drop_unsigned_statement(client, previous)
+
+
+def drop_unsigned_statement(client: OperatorClient, previous: JobProgress) -> JobProgress:
+    """A new job's statement repeats the costs in that of `previous`, so that statement must be authentic."""
     return previous if _has_operator_signature(client, previous) else replace(previous, signed_job=None)
 
 

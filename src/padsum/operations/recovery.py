@@ -12,18 +12,22 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.lineage import build_milestone
 from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
-from padsum.coordinator.placeholder import PLACEHOLDER_JOB, build_placeholder_statement
-from padsum.coordinator.requests import LogSummary
+from padsum.coordinator.placeholder import PLACEHOLDER_JOB, build_placeholder_statement, find_latest_progress
+from padsum.coordinator.requests import JobInfo, ListJobs, LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
+from padsum.learning.model import add_earlier_jobs
 from padsum.learning.signed_job import sign_statement
 from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
+    CoordinatorsUnavailableError,
+    NoLeaderError,
     OperatorClient,
     describe_problem,
     find_leader_status,
     select_summary,
 )
+from padsum.operations.jobs import drop_unsigned_statement
 from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
 from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
 from padsum.replication.errors import ReplicationError
@@ -129,6 +133,8 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
         if any(status.is_forcing for status in statuses.values() if leader is None or status is leader):
             idle_since = now
         elif problem is None:
+            if is_forced and (plan.discards_job or plan.kept.earlier_round_count is not None):
+                await _wait_for_model(client, plan)
             return is_forced
         elif now > idle_since + FORCE_DURATION_S:
             outcome = "The recovery has taken effect" if is_forced else "No recovery has taken effect"
@@ -141,6 +147,9 @@ async def sign_placeholder_job(client: OperatorClient) -> bool:
     """Return whether the current job is the placeholder. Hospitals restore their ledgers only from a signed job."""
     if is_placeholder := (progress := await client.get_progress()).job == PLACEHOLDER_JOB:
         statement = build_placeholder_statement(progress.job_id, progress.revision + 1)
+        # The last two jobs are the discarded one and the placeholder.
+        if earlier := await find_latest_progress((await client.list_jobs())[:-2], client.get_progress):
+            statement = add_earlier_jobs(statement, drop_unsigned_statement(client, earlier))
         await client.update_job(sign_statement(statement, client.config.load_signer()))
     return is_placeholder
 
@@ -149,6 +158,23 @@ async def read_median_time(client: OperatorClient) -> float:
     """Return the median of this machine's clock and the coordinators', on which one wrong clock has no effect."""
     statuses = await client.get_replica_statuses()
     return statistics.median([time.time(), *(item.wall_time for item in statuses.values() if item.wall_time)])
+
+
+async def _wait_for_model(client: OperatorClient, plan: RecoveryPlan) -> None:
+    """Return once a leader has committed `plan.model_loss`, before which it answers no query."""
+    deadline = get_monotonic_time() + REJOIN_TIMEOUT_S
+    while True:
+        try:
+            await client.call_leader(ListJobs(), list[JobInfo])
+            return
+        except (NoLeaderError, CoordinatorsUnavailableError) as error:
+            if get_monotonic_time() > deadline:
+                raise ReplicationError(f"The recovery has taken effect, and rounds still wait: {error}") from None
+            if isinstance(error, NoLeaderError):
+                # A restarted coordinator has forgotten `model_loss`, and records it even if it refuses the permit.
+                with contextlib.suppress(ReplicationError, CoordinatorsUnavailableError):
+                    await _send_permit(client, plan)
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
