@@ -235,6 +235,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
 - [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
 - [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
+- [Discarding a job charged every hospital for all earlier jobs](discarded-job-lost-participation.md)
+- [Discarding a job hid earlier jobs without privacy](discarded-job-hid-unprotected-jobs.md)
+- [A recovery refused a later model than it had listed](recovery-refused-a-later-model.md)
+- [A restart during a recovery forgot the accepted loss](restart-forgot-the-accepted-loss.md)
 - [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
 - [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
