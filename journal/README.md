@@ -133,7 +133,9 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
+- [A valid DICOM file with a diagonal pattern was refused as sheared](dicom-diagonal-pattern-refused.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [A damaged JPEG precision in a DICOM file gave wrong pixels or a crash](dicom-jpeg-precision.md)
 - [A DICOM file with `Rows` and `Columns` swapped was imported sheared](dicom-rows-and-columns-swapped.md)
 - [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
@@ -201,6 +203,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
 - [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
+- [A damaged JPEG marker with unusual subsampling aborted the process](jpeg-marker-with-unusual-subsampling.md)
 - [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [JPEG data with unusual subsampling was refused](jpeg-subsampling-refused.md)

@@ -730,3 +730,42 @@ def test_progressive_subsampled_cmyk_jpeg_is_read():
 def test_long_gap_or_gap_behind_jpeg_metadata_is_skipped(gap, xmp):
     Image.fromarray(PIXELS).save(file := io.BytesIO(), "JPEG", xmp=xmp)
     decode_image(file.getvalue().replace(b"\xff\xdb", gap + b"\xff\xdb", 1), 96)
+
+
+@pytest.mark.parametrize("period", [2, 3, 4.2, 8])
+@pytest.mark.parametrize(("row_count", "padding"), [(319, b""), (320, bytes(4096))], ids=["exact", "padded"])
+def test_diagonal_pattern_does_not_count_as_sheared(period, row_count, padding):
+    pattern = 20 * np.cos(2 * np.pi * np.indices((row_count, 320)).sum(axis=0) / period)
+    pixels = np.uint8(PIXELS[:row_count] // 2 + 30 + pattern.round())
+    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(pixels, False, padding))))
+
+
+@pytest.mark.parametrize("precision", [0, 9, 12, 24])
+def test_dicom_file_with_a_damaged_jpeg_precision_is_refused(precision):
+    stream = bytearray(encode_image(PIXELS, "JPEG"))
+    stream[stream.index(b"\xff\xc0") + 4] = precision
+    with pytest.raises(ImageError, match=f"{precision=}"):
+        decode_image(encode_compressed_dicom(bytes(stream)), 96)
+
+
+def test_damaged_jpeg_marker_is_refused_despite_unusual_subsampling():
+    stream = encode_cmyk_jpeg().replace(b"\xff\xdb", b"\xff\xd3", 1)
+    with pytest.raises(ImageError, match="unexpected marker 0xd3"):
+        decode_image(stream, 96)
+
+
+def test_checkerboard_with_twice_as_many_rows_as_columns_does_not_count_as_sheared():
+    rows, columns = np.indices((400, 200))
+    pixels = np.uint8(100 + 60 * np.sin(columns / 4) + 30 * np.sin(rows / 15) + 10 * ((rows + columns) % 2))
+    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(pixels, False))))
+
+
+@pytest.mark.xfail(strict=True, reason="a lossless precision within BitsAllocated is not compared with BitsStored")
+def test_dicom_file_with_a_lowered_lossless_jpeg_precision_is_refused():
+    dicom = pydicom.dcmread(get_testdata_file("SC_rgb_jpeg_gdcm.dcm"))
+    stream = bytearray(next(generate_frames(dicom.PixelData, number_of_frames=1)))
+    stream[stream.index(b"\xff\xc3") + 4] = 7
+    dicom.PixelData = encapsulate([bytes(stream)])
+    dicom.save_as(file := io.BytesIO())
+    with pytest.raises(ImageError):
+        decode_image(file.getvalue(), 96)

@@ -16,7 +16,7 @@ from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTr
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
 from padsum.datasets.dicom_size import check_pixel_data_size
-from padsum.datasets.jpeg import check_entropy_coding, read_frame_shape, reset_unused_fields
+from padsum.datasets.jpeg import check_entropy_coding, check_precision, read_frame_shape, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -93,6 +93,7 @@ def _prepare_stream(dicom: pydicom.Dataset) -> None:
             f"the DICOM file has (Rows, Columns, SamplesPerPixel)={expected_shape}, but its JPEG stream has {shape}"
         )
     if dicom.file_meta.TransferSyntaxUID in JPEGTransferSyntaxes:
+        check_precision(stream, dicom.BitsAllocated, dicom.BitsStored)
         check_entropy_coding(stream)
         dicom.PixelData = encapsulate([reset_unused_fields(stream)])  # GDCM aborts the process on some warnings.
 

@@ -19,6 +19,7 @@ _MAX_SAMPLE_COUNT: Final = 2**20
 _SHEAR_SAMPLE_COUNT: Final = 2**15
 _MAX_DIFFERENCE_RATIO: Final = 0.8  # Valid images had at least 1 (journal/dicom-rows-and-columns-swapped.md).
 _MIN_STANDARD_ERRORS: Final = 6
+_MAX_ROW_DISTANCE: Final = 16
 
 
 def check_pixel_data_size(dicom: pydicom.Dataset) -> None:
@@ -57,8 +58,8 @@ def _find_true_width(pixels: NDArray[Any], widths: list[int]) -> int | None:
     def compute_differences(start: int, end: int) -> NDArray[np.float64]:
         return np.asarray(values[indices + end], np.float64) - np.asarray(values[indices + start], np.float64)
 
-    def sum_differences(width: int) -> float:
-        return float(np.abs(compute_differences(0, width)).sum())
+    def sum_differences(width: int, pixel_count: int = 1) -> float:
+        return float(np.abs(sum(compute_differences(-offset, width - offset) for offset in range(pixel_count))).sum())
 
     def correlate_slopes(width: int) -> float:
         return abs(float(np.sign(compute_differences(0, 1) * compute_differences(width, width + 1)).sum()))
@@ -66,8 +67,33 @@ def _find_true_width(pixels: NDArray[Any], widths: list[int]) -> int | None:
     best_width = min(widths, key=sum_differences)
     if sum_differences(best_width) >= _MAX_DIFFERENCE_RATIO * sum_differences(stated_width):
         return None
+    # A diagonal pattern repeats after whole rows, and cancels in the sum of as many adjacent pixels.
+    period, remainder = divmod(best_width, stated_width)
+    may_be_periodic = not remainder and period <= _MAX_ROW_DISTANCE
+    if may_be_periodic and sum_differences(stated_width, period) <= sum_differences(best_width, period):
+        return None
     gain = correlate_slopes(best_width) - correlate_slopes(stated_width)
-    return best_width if gain > _MIN_STANDARD_ERRORS * math.sqrt(len(indices)) else None
+    if gain <= _MIN_STANDARD_ERRORS * math.sqrt(len(indices)):
+        return None
+    return None if _has_aligned_distant_rows(values, indices, stated_width, best_width) else best_width
+
+
+def _has_aligned_distant_rows(values: NDArray[Any], indices: NDArray[Any], stated_width: int, other_width: int) -> bool:
+    """Return whether rows at some distance agree better at `stated_width` than at `other_width`.
+
+    A shear grows with the distance, while a periodic diagonal pattern cancels after one period. The shear must stay
+    within half a row, since it wraps around.
+    """
+    max_distance = min(stated_width, other_width) // (2 * abs(other_width - stated_width))
+    for distance in range(2, min(max_distance, _MAX_ROW_DISTANCE) + 1):
+        starts = indices[indices + distance * max(stated_width, other_width) < len(values)]
+        samples = values[starts].astype(np.float64)
+        stated_sum, other_sum = (
+            np.abs(values[starts + distance * width] - samples).sum() for width in (stated_width, other_width)
+        )
+        if stated_sum < other_sum:
+            return True
+    return False
 
 
 def _is_smoother_at_width(dicom: pydicom.Dataset, width: int) -> bool:

@@ -51,7 +51,9 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
         except ValueError as error:
             if "determine subsampling" not in str(error):
                 raise
-            check_sequential_scan(*_split_header(data))
+            segments, scan_data = _split_header(data)
+            check_sequential_scan(segments, scan_data)
+            _check_markers(segments)
             return None
         return pixels
 
@@ -64,6 +66,19 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
             with suppress(ValueError):
                 return decode_strictly(data[:end] + _END_OF_IMAGE)
         raise
+
+
+def check_precision(stream: bytes, bits_allocated: int, bits_stored: int) -> None:
+    """Raise ValueError unless the precision is valid (ITU-T T.81, table B.2) and fits the DICOM header's samples."""
+    for marker, start, _ in _iterate_segments(stream):
+        if marker in _FRAME_MARKERS:
+            lossy_precisions = (8, 12) if bits_stored > 8 else (8,)
+            precisions = range(2, 17) if marker == _LOSSLESS_FRAME_MARKER else lossy_precisions
+            if (precision := stream[start]) not in precisions or precision > bits_allocated:
+                raise ValueError(
+                    f"the JPEG stream has {precision=}, which is invalid for its coding process with "
+                    f"BitsAllocated={bits_allocated} and BitsStored={bits_stored}"
+                )
 
 
 def check_entropy_coding(stream: bytes) -> None:
@@ -101,6 +116,14 @@ def read_frame_shape(stream: bytes) -> tuple[int, ...] | None:
     """Return the height, width and component count of any kind of JPEG or JPEG-LS stream."""
     starts = (start for marker, start, _ in _iterate_segments(stream) if marker in _FRAME_MARKERS)
     return next((_FRAME_HEADER.unpack_from(stream, start) for start in starts), None)
+
+
+def _check_markers(segments: list[_Segment]) -> None:
+    """TurboJPEG reports an unsupported subsampling in place of any warning about the header."""
+    known_markers = {*_APPLICATION_MARKERS, *_FRAME_MARKERS, *_TABLE_MARKERS, _COMMENT_MARKER, _SCAN_MARKER}
+    for marker, _ in segments:
+        if marker not in known_markers:
+            raise ValueError(f"Corrupt JPEG data: unexpected marker 0x{marker:x} in the header")
 
 
 def _split_header(stream: bytes) -> tuple[list[_Segment], bytes]:
