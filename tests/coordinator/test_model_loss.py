@@ -38,6 +38,18 @@ async def test_placeholder_keeps_the_signed_participation_in_earlier_jobs(monkey
     assert not progress.lost_costs
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the operator's signature adds the participation")
+async def test_unsigned_placeholder_keeps_an_earlier_job_without_privacy():
+    unprotected = create_model(replace(create_vector_job(4), privacy=PrivacySettings(enabled=False))).progress
+    client = mock.AsyncMock()
+    client.list_jobs.return_value = [JobInfo(number, 0.0) for number in (1, 2, 3)]
+    client.get_progress.return_value = save_rounds(create_model(build_job(), previous=unprotected), 3).progress
+
+    progress = create_model(build_job(), previous=(await create_placeholder_model(client)).progress).progress
+
+    assert unprotected.job_id in (progress.signed_job.decode_statement().earlier_participation or {})
+
+
 async def test_recovery_repeats_the_accepted_loss_after_a_restart_of_all_coordinators(monkeypatch):
     send_permit = mock.AsyncMock(side_effect=[None, ReplicationError("the permit is refused")])
     monkeypatch.setattr(recovery, "_send_permit", send_permit)
