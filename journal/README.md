@@ -327,6 +327,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
 - [A change of the roster cost a round, and its repetition waited for one](roster-change-cost-a-round.md)
+- [A server confirmed a roster before it had stored it](roster-confirmed-before-its-write.md)
 - [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)

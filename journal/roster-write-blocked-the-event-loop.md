@@ -5,8 +5,8 @@
 
 **Cause.** Key servers and coordinators wrote `roster.json` on the event loop, and coordinators repeated a failed write every second.
 
-**Fix.** A roster applies at once, and `RosterWriter` stores it in a thread, one write at a time. The reply to a delivered roster waits
-up to 1 s for the write, so a healthy disk still has the file first. A key server's start and each server's stop wait without a timeout.
+**Fix.** A roster applies at once, and `RosterWriter` stores it in a thread, one write at a time. The [reply](roster-confirmed-before-its-write.md) to a delivered roster,
+a key server's start and each server's stop wait for the write.
 The same test now saves 31 rounds in 30 s, as without the fault.
 
 **Cost.** A server that crashes before the write ends starts with its previous roster until another node delivers the later one, as with a full disk.

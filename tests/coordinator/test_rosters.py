@@ -48,11 +48,11 @@ async def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
     rosters.offer_roster(signed_roster := authority.read_roster())
 
     assert sessions.get_revoked_etcd_serials() == set(signed_roster.roster.revoked_etcd_serials)
-    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    await rosters.writer.wait_for_writes()
     assert read_latest_roster(config) == config.signed_roster
     is_full = False
     rosters.store_roster()
-    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    await rosters.writer.wait_for_writes()
     assert read_latest_roster(config) == signed_roster
 
 
@@ -67,11 +67,13 @@ async def test_revocation_holds_on_a_hung_disk_and_rosters_are_stored_in_order(c
     with block_fsync() as descriptors:
         service.rosters.offer_roster(earlier)
         await wait_until_async(lambda: descriptors)
-        await service.handle_request(requests.OfferRoster(later))
+        reply = asyncio.create_task(service.handle_request(requests.OfferRoster(later)))
+        done, _ = await asyncio.wait([reply], timeout=1.5)
+        assert not done, "a roster is confirmed before it is stored"
         assert sessions.get_revoked_etcd_serials() == set(later.roster.revoked_etcd_serials)
         assert len(descriptors) == 1
 
-    await service.rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    await reply
     assert read_latest_roster(config) == later
 
 
@@ -83,12 +85,12 @@ async def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
         membership.add_hospital(restored, HospitalSpec())
     rosters = LatestRoster(config, lambda: committed)
     rosters.offer_roster(restored.read_roster())
-    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    await rosters.writer.wait_for_writes()
 
     committed = authority.read_roster()
 
     rosters.store_roster()
-    await rosters.writer.wait_for_writes(WAIT_TIMEOUT_S)
+    await rosters.writer.wait_for_writes()
     assert rosters.signed_roster == read_latest_roster(config) == committed
     with pytest.raises(ProtocolError, match="lacks the removal of hospital-7"):
         rosters.offer_roster(restored.read_roster())

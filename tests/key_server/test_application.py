@@ -1,3 +1,4 @@
+import asyncio
 import io
 import random
 
@@ -11,7 +12,7 @@ from padsum.key_server.daemon import create_link_table
 from padsum.keys.wire import HEALTH_PATH, MAX_KEY_BYTES, MAX_REQUEST_BYTES, ROSTER_PATH
 from padsum.protocol.roster import IssuedKey
 from tests.support.hung_disk import block_fsync
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 DRAW = {"peer_ids": [1, 2], "round_id": 1, "size_bytes": 64, "min_lifetime_s": 30.0, "void_after_s": 9.0}
 VALID_BODIES = {
@@ -54,12 +55,19 @@ async def test_removal_holds_on_open_connections_against_replay_and_after_a_rest
 async def test_hung_disk_delays_neither_a_removal_nor_the_other_hospitals(network):
     operator, path = network.create_session("operator-admin"), "/padsum/v1/draw"
     rosters = {11: network.sign_roster(range(11)), 10: network.sign_roster(range(10), version=3)}
+    replies = []
     with block_fsync() as descriptors:
         for removed_id, signed in rosters.items():
-            assert await post(operator, ROSTER_PATH, msgspec.json.encode(signed)) == 200
-            assert await post(network.create_session(f"hospital-{removed_id}"), path, VALID_BODIES[path]) == 401
+            replies.append(asyncio.create_task(post(operator, ROSTER_PATH, msgspec.json.encode(signed))))
+            session = network.create_session(f"hospital-{removed_id}")
+            async with asyncio.timeout(WAIT_TIMEOUT_S):
+                while await post(session, path, VALID_BODIES[path]) != 401:
+                    pass
         assert await post(network.create_session("hospital-0"), path, VALID_BODIES[path]) == 200
         assert len(await wait_until_async(lambda: descriptors)) == 1
+        done, _ = await asyncio.wait(replies, timeout=1.5)
+        assert not done, "a roster is confirmed before it is stored"
+    assert await asyncio.gather(*replies) == [200, 200]
     await network.stop_server(0)
     assert read_latest_roster(network.load_config("key-server-0")) == rosters[10]
 

@@ -10,9 +10,6 @@ from padsum.config.nodes import ROSTER_FILE_NAME
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import FileWriter, write_durably
 
-# The longest delay that the write adds to the reply to a delivered roster.
-REPLY_TIMEOUT_S = 1.0
-
 logger = logging.getLogger(__name__)
 
 
@@ -35,10 +32,10 @@ class RosterWriter:
         elif signed_roster is not self._stored:
             self._pending, self._task = signed_roster, asyncio.create_task(self._write_pending())
 
-    async def wait_for_writes(self, timeout_s: float | None = REPLY_TIMEOUT_S) -> None:
-        """Return once the scheduled writes have succeeded or failed, or after `timeout_s`, which cancels none."""
+    async def wait_for_writes(self) -> None:
+        """Return once the scheduled writes have succeeded or failed. Cancelling this call cancels no write."""
         if self._task is not None and not self._task.done():
-            await asyncio.wait([self._task], timeout=timeout_s)
+            await asyncio.wait([self._task])
 
     async def _write_pending(self) -> None:
         while (signed_roster := self._pending) is not None and signed_roster is not self._stored:

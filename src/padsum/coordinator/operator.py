@@ -107,7 +107,7 @@ class OperatorService:
                 tasks.create_task(complete_prunes(self._replica, self.archive))
         except asyncio.CancelledError:
             # No write may outlast the directory lock.
-            await self.rosters.writer.wait_for_writes(timeout_s=None)
+            await self.rosters.writer.wait_for_writes()
             raise
 
     async def _maintain_job_index(self) -> None:

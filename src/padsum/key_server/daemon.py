@@ -60,7 +60,7 @@ async def run_key_server(
         list_warnings = partial(_list_warnings, config, observer)
         membership = Membership(config, service)
         # The roster file marks the first start for `create_link_table`, so it precedes the first delivery.
-        await membership.writer.wait_for_writes(timeout_s=None)
+        await membership.writer.wait_for_writes()
         application = create_application(service, membership, config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):
@@ -72,7 +72,7 @@ async def run_key_server(
             except asyncio.CancelledError:
                 await service.drain.wait_until_unused(service.links.clock)
                 # No write may outlast the directory lock.
-                await membership.writer.wait_for_writes(timeout_s=None)
+                await membership.writer.wait_for_writes()
                 raise
             finally:
                 observer.record(KeyTotals(*service.links.get_totals()))

@@ -347,7 +347,11 @@ def test_client_function_that_runs_once_per_process_has_no_stale_state(context):
     assert train_twice_with_unrepeatable_function(DecayingClient(), context) == [0.5, 0.5]
 
 
-def test_client_in_a_reference_cycle_is_freed_before_the_next_one(context):
+@pytest.mark.parametrize(
+    "first_index",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="the first client is kept as a fallback"))],
+)
+def test_client_in_a_reference_cycle_is_freed_before_the_next_one(context, first_index):
     live_clients, live_counts = weakref.WeakSet(), []
 
     def create_client(context):
@@ -363,7 +367,7 @@ def test_client_in_a_reference_cycle_is_freed_before_the_next_one(context):
             trainer.train(np.zeros(1, np.float32), EXAMPLES, 0)
     finally:
         gc.enable()
-    assert live_counts[2:] == [0, 0]
+    assert live_counts[first_index:] == [0] * (4 - first_index)
 
 
 def test_context_state_outlives_each_client(context):
