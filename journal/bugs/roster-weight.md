@@ -1,6 +1,6 @@
 # Less weight per hospital in a large roster
 
-**Found by** an independent privacy check, by a model, and left open by the [class contrast](class-contrast.md#what-remains). The targets are a correlation of 0.5 with a hospital's surplus of positive cases
+**Found by** an independent privacy check, by a model, and left open by the [class contrast](../decisions/class-contrast.md#what-remains). The targets are a correlation of 0.5 with a hospital's surplus of positive cases
 under lying coordinators, and 0.3 for a site that is down for half of a job.
 
 **Cause.** A model that recognizes a hospital's images separates its vector from the others' in one sum. No encoding prevents that, and under a sensitivity of 1 that vector's norm must follow the count of a rare class

@@ -2,7 +2,7 @@
 
 **Found** by a model that read this journal. One faulty hospital in the centering round had cost up to 0.08 of AUC, and its test had been relaxed to the mean of three jobs.
 
-**Cause.** A rejected sum is still revealed, so its repeat has a third of the weight. [Probes](centering-probe.md) catch a hospital that is always faulty, but not one that fails just once.
+**Cause.** A rejected sum is still revealed, so its repeat has a third of the weight. [Probes](../decisions/centering-probe.md) catch a hospital that is always faulty, but not one that fails just once.
 
 **Measured again,** with one upload spoiled in the first real centering round. An eighth of the hospitals miss each round, so about one job in eight escapes the fault.
 

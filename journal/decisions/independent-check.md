@@ -154,7 +154,7 @@ The two gaps above 17 s each span a power loss of all coordinators and a 12 s pa
 leader suspended ten hospitals for 5 s because they could not reach a key server at the other site.
 
 **Scenarios.** Twelve shipped scenarios, and `reference` on 2 cores, ran three times each, with no violation, crash or
-missed target. [The performance page](../docs/performance.md) has their figures.
+missed target. [The performance page](../../docs/performance.md) has their figures.
 
 6. **A hospital with standard-only devices crashed when it started on a disk that was both empty and full** (fixed in
    adb2915). It could not create `seen-key-ids/`. It held no key then, and rejoined after its restart. The directory is
@@ -198,7 +198,7 @@ are on clocks corrected for the changes.
 
 The longest gap had three of five coordinators out. Two had restarted after a power loss and were 2 s into catching up when
 a third was taken away for its replacement. The status named the coordinator that it waited for, as
-[replication.md](../docs/replication.md#when-rounds-wait-for-a-coordinator) says. In the small federation the next round was
+[replication.md](../../docs/replication.md#when-rounds-wait-for-a-coordinator) says. In the small federation the next round was
 saved 3.6 s after the empty replacement started. The next longest gaps each span a power loss of all coordinators and a second fault.
 
 **Scenarios.** Twelve shipped scenarios, and `reference` on 2 cores, ran three times each, with no violation, crash or

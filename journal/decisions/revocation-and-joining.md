@@ -8,7 +8,7 @@
 | The operator's TLS key, with its certificate beside the signature | **Chosen.** Hospitals already hold the authority's certificate. |
 
 The read-only mark is in the certificate, because a coordinator can withhold a roster. The validity period
-[applies only to a job that a hospital has not accepted yet](expired-operator-signature.md), since a job outlasts a certificate.
+[applies only to a job that a hospital has not accepted yet](../bugs/expired-operator-signature.md), since a job outlasts a certificate.
 
 `job update` starts from settings that the leader reports, so a leader could have had its own settings signed. The command
 therefore verifies the previous signature, and shows an unsigned job before it signs.
@@ -25,7 +25,7 @@ roster that it has seen, and commits it when it leads. That also ends the stall 
 because hospitals offer their newer roster.
 
 etcd accepts only a CRL of serial numbers. Its `checkCRL` reads the file at each accepted connection and verifies no
-signature, so each coordinator builds the file from the roster, and [replaces its member](revoked-coordinator-in-etcd.md). One gap remains:
+signature, so each coordinator builds the file from the roster, and [replaces its member](../bugs/revoked-coordinator-in-etcd.md). One gap remains:
 certificates that the first release superseded. The authority's own keys cannot be rotated.
 
 ## A site's limits

@@ -33,7 +33,7 @@
 ## Deliberate differences from the requirements
 
 - **Striped shares instead of pairwise masks.** Pairwise masks remain as `graph`. On the complete graph they cost 17 times the key, and one late dropout loses
-  their round ([key-cost.md](key-cost.md)). Both take every pad straight from a link, which is the requirement's purpose.
+  their round ([key-cost.md](../decisions/key-cost.md)). Both take every pad straight from a link, which is the requirement's purpose.
 - **Silent dropouts halve the rate.** A site that hangs can be told from a slow one only by waiting. No recovery traffic spends key, so
   nothing spirals, and the doubling pause after abandoned rounds is what protects the stock.
 - **Weeks of rounds were never run.** The soak's 49,959 rounds in an hour are more than the 20,160 of six weeks at 180 s, so it covers

@@ -4,7 +4,7 @@ The performance page of commit `8813761`, against which later speed claims are m
 
 Unless a section says otherwise, figures are from an idle 32-core AMD EPYC virtual machine with Python 3.11, OpenSSL 3.0
 and ext4. Every node is its own process on loopback, all protection is on, and pools start empty. Every run's history
-was checked, and none had a violation. [scenarios.md](../docs/scenarios.md) defines the scenarios and the fields.
+was checked, and none had a violation. [scenarios.md](../../docs/scenarios.md) defines the scenarios and the fields.
 
 ## Scenarios
 

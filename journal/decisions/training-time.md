@@ -37,7 +37,7 @@ A hang cannot be told from slow work unless there is a limit, and the limit must
   the limit is 90% of that. At the limit the hospital repeats its last update once and then sends noise, and the call goes on. If it
   succeeds, the next round takes its update. A hang never raises the limit.
 
-A late call did, so a slow record showed; now [halves of the patients decide](module-failure-zeroes-sum.md#a-slow-record-showed-in-the-timing).
+A late call did, so a slow record showed; now [halves of the patients decide](../bugs/module-failure-zeroes-sum.md#a-slow-record-showed-in-the-timing).
 
 At first the limit was 1.5 times the duration and at least 0.25 s, and was then rounded with the margin like any duration. A site
 was ready after 2.2 times its training time and at least 0.28 s; now after less than twice that time, and at least 0.1 s. Over a

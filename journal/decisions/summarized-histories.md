@@ -18,7 +18,7 @@ checks of plans, lists and replicas run unchanged on merged facts.
 
 Every violation in the checker's tests is also run through nine summaries, and gives the same promises. The exception is a key that differs
 between two machines: a sum cannot tell it from a reply that was lost, so it is missing evidence, which also fails a benchmark. Buffered key
-names no round at its server, and so is missing evidence too. One key ID from servers on two machines [needs a hash per key](verify-missed-a-key-from-two-machines.md), which the sizes below lack.
+names no round at its server, and so is missing evidence too. One key ID from servers on two machines [needs a hash per key](../bugs/verify-missed-a-key-from-two-machines.md), which the sizes below lack.
 
 Runs of 30 s, each divided into two halves of the hospitals, the key servers and the coordinators. All seven promises held in each merge.
 

@@ -48,9 +48,9 @@ On running processes, `padsum demo` with 24 hospitals and two such sites saved 1
 
 ## What remains
 
-- Faults in 5% of the rounds were not attributed within 1,500 rounds, and lost 6% of the rounds, until the search was [changed](rare-fault-never-found.md).
+- Faults in 5% of the rounds were not attributed within 1,500 rounds, and lost 6% of the rounds, until the search was [changed](../bugs/rare-fault-never-found.md).
 - A spoiled centering round is repeated at a third of the weight. That cost 24 hospitals 0.02 on a toy set with a large common
   offset, until [probes came first](centering-probe.md).
 - Random bytes pass a training round's norm bound when the model is tiny and the federation large (1,000 parameters, 400
-  hospitals), and any round's with control variates. [Equal copies](garbage-within-the-norm.md) now expose them.
+  hospitals), and any round's with control variates. [Equal copies](../bugs/garbage-within-the-norm.md) now expose them.
 - A fault that scales the update, and so vanishes in a probe, is searched for in real rounds only.

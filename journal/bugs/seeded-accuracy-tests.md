@@ -7,7 +7,7 @@
 | Code | Mean AUC | Deviation | Lowest | At or below 0.93 |
 |---|---|---|---|---|
 | 0.3.0 | 0.956 | 0.008 | 0.922 | 1 |
-| With the [class contrast](class-contrast.md) | 0.944 | 0.009 | 0.915 | 17 |
+| With the [class contrast](../decisions/class-contrast.md) | 0.944 | 0.009 | 0.915 | 17 |
 
 So that privacy fix costs 0.012 here, and it stays. With the same seed, the AUCs with and without the faulty hospital were equal in all 400
 jobs: the limit had measured the noise, and not the fault.

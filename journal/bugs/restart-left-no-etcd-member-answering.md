@@ -1,6 +1,6 @@
 # A rolling restart paused the rounds for seconds
 
-**Found** by a model that measured what [etcd's late client port](soak.md) costs. About every second member that joins by snapshot opens it 6 s late.
+**Found** by a model that measured what [etcd's late client port](../decisions/soak.md) costs. About every second member that joins by snapshot opens it 6 s late.
 The README said that such a coordinator cannot be elected. It can, since a peer relays its transactions: on real replicas, a handover to it took 0.5 to 0.8 s, and a failover 0.9 s.
 But if both followers had just restarted and the leader then stopped, no member answered, and the next round came 3.1 s after the stop.
 

@@ -23,12 +23,12 @@ masks an update. A control socket was rejected: a decision must also be possible
 A bundle that has never run is held to the defaults. `up` accepts for its hospitals, since its user wrote the federation file.
 For an upgraded site with weaker values, refusing to start would end a study that chose them, and recording them silently would
 keep an unnoticed change for ever. So it finishes the job that started unsigned, and any other waits for its administrator.
-A site that copies an authority's files over its own [keeps its limits](limits-overwritten-by-copy.md).
+A site that copies an authority's files over its own [keeps its limits](../bugs/limits-overwritten-by-copy.md).
 
 ## The record of sent data
 
 JSON lines that repeat the totals, so `status` reads 10 KB. SQLite was rejected because root, reading it, can leave files that the
-daemon cannot open. Each line is [synced before sending](share-sent-before-its-record.md).
+daemon cannot open. Each line is [synced before sending](../bugs/share-sent-before-its-record.md).
 While the file cannot be written, the site does not train, so it spends no key on an update that it could not send.
 
 | Measure | Value |
@@ -39,7 +39,7 @@ While the file cannot be written, the site does not train, so it spends no key o
 | Importing `aiohttp.web` at start | 29 ms; `prometheus_client` waits for the first scrape |
 | Peak RSS of a hospital, `reference` for 30 s, not scraped | 105 MB |
 
-The model is written in a thread, [before it is shown](site-model-rollback.md), when the job changes or ends, and before an export. A status file rewritten every
+The model is written in a thread, [before it is shown](../bugs/site-model-rollback.md), when the job changes or ends, and before an export. A status file rewritten every
 second was rejected, because it goes stale exactly when the disk is full.
 
 ## Proxy

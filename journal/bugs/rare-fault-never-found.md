@@ -2,7 +2,7 @@
 
 **Found** by a model that read this journal, which admitted it.
 
-**Cause.** The [search](suspect-search.md) assumed that 1% of all sums fail without a culprit, and that hospitals turn faulty so often that they explain another 1%. A fault in 4% of the rounds was then
+**Cause.** The [search](../decisions/suspect-search.md) assumed that 1% of all sums fail without a culprit, and that hospitals turn faulty so often that they explain another 1%. A fault in 4% of the rounds was then
 weak evidence against anyone. Exclusions also paused once a failure was less likely than 3%, which is most of the time between two such faults.
 
 **Fix.** Those two assumptions are 10 and 40 times lower, and a fault rate of 1.5% is a further hypothesis. From the sixth failure on, exclusions in training rounds pause only below 0.7%.

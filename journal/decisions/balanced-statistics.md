@@ -89,9 +89,9 @@ probit curve with a normal prior has a bias within 0.01 and covers 99%, in inter
 
 Over all 200 jobs each metric covers 95% or more. The bold cell is 23 of 27; with `--first-seed 100` it is 26 of 27, and the lowest cell there is 0.92.
 
-Later checks gave 0.92 to 0.93 for some metrics, so the coverage was measured again, with [lower weights](roster-weight.md). Over 90 jobs of each one-label case the cells were 0.93 to 1, with standard errors of 0.02 or more.
+Later checks gave 0.92 to 0.93 for some metrics, so the coverage was measured again, with [lower weights](../bugs/roster-weight.md). Over 90 jobs of each one-label case the cells were 0.93 to 1, with standard errors of 0.02 or more.
 In 1,800 reports drawn as in `test_federated.py`, every metric covered 0.957 or more. No shortfall could be reproduced; 14 labels were not run again.
-A [larger run](intervals-covered-too-little.md) then found one in the AUPRC, and measured the reliability diagram too.
+A [larger run](../bugs/intervals-covered-too-little.md) then found one in the AUPRC, and measured the reliability diagram too.
 
 A repeated test round has 2.8 times the noise or more, which the intervals include.
 

@@ -1,6 +1,6 @@
 # Key servers that all take over 6 s stop training
 
-**Found** while [tracing overload](overload.md#why-the-first-rounds-are-lost), and then shown with a proxy that delayed each request by 7 s: 12 hospitals saved no round in 160 s.
+**Found** while [tracing overload](../decisions/overload.md#why-the-first-rounds-are-lost), and then shown with a proxy that delayed each request by 7 s: 12 hospitals saved no round in 160 s.
 
 **Causes.** A call's timeout follows the server's latency only up to 6 s, and so do the probes, so no call can ever succeed. Behind that, the leader takes a
 stock report for stale after about 3 s, and the next one needs 7.

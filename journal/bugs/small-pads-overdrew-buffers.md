@@ -1,6 +1,6 @@
 # With key devices, overlapping rounds were planned with key that was gone
 
-**Found** by seed 148 of the [recovery property](recovery-property.md#fresh-seeds-for-040), where rounds resumed at 68% of their rate. That was
+**Found** by seed 148 of the [recovery property](../decisions/recovery-property.md#fresh-seeds-for-040), where rounds resumed at 68% of their rate. That was
 first blamed on the leader's hung disk. But three rounds were abandoned, one of them before any change of leader.
 
 **Cause.** A hospital reports its buffers less the overhead of pads of the announced size. The leader debited only a round's own pad size. A pad of

@@ -4,7 +4,7 @@
 by 2.8 to 5.6 noise deviations in three runs, and by 5.7 under 0.3.0, against at most 0.3 with a public scaler; each is ±0.7 to 1.1. Epsilon 8 allows 1.67.
 The data was constructed: that patient's feature was 1,500 times the others'.
 
-**Cause.** padsum gives the prediction process [no record](patient-independence.md), but a client reads its own files there too. One patient can then change every score.
+**Cause.** padsum gives the prediction process [no record](../decisions/patient-independence.md), but a client reads its own files there too. One patient can then change every score.
 
 **Failed attempt.** The whole hospital's statistic was bounded, as its update is: `get_max_label_weight` returned 0.32 for such jobs. One patient can then change
 the training, validation and test values together, and still spend only one budget. But no report showed an AUC any more. The table has five simulated jobs per row,

@@ -1,6 +1,6 @@
 # A device that reported no stock never supplied a round
 
-**Found** in a [trial of an independent server](standard-only-devices.md#an-independent-server), and listed by a model that read the journal.
+**Found** in a [trial of an independent server](../decisions/standard-only-devices.md#an-independent-server), and listed by a model that read the journal.
 
 **Cause.** A hospital drew only what `stored_key_count` showed. The clients and servers that quote ETSI GS QKD 014 define that as the
 keys that the device can deliver, but a device that generates key on request can report 0.

@@ -24,7 +24,7 @@ of another pad. The digest sits in the signed manifest, so offers need no signat
 `padsum verify` checks the same ledger as before, with expiry counted from each pad's oldest request.
 
 **The relay is unreliable and knows nothing.** Each message repeats its end's whole state, and an offer is
-[repeated when it is lost](repeated-key-offers.md). A failover or restart therefore needs no special case at the leader.
+[repeated when it is lost](../bugs/repeated-key-offers.md). A failover or restart therefore needs no special case at the leader.
 
 **Stock.** The scheduler assumes one pool per link. Reporting the smaller direction alone would need two pads in each
 buffer, and at a 180 s cadence the second would expire. Twice the smaller direction could promise one pad where each

@@ -6,6 +6,6 @@
 
 **Fix.** In such a round, no site offers more weight than the model will count. The same run now measures 1.34 from the uploads. Counting more in the model instead would have changed the digests of stored rounds.
 
-**Cost.** That test has a repeat's weight, as it always had if the first sites took part. A site's ledger still charges its first upload in full, which [bounds the repeats](weight-limit.md), so it can exceed the operator's status.
+**Cost.** That test has a repeat's weight, as it always had if the first sites took part. A site's ledger still charges its first upload in full, which [bounds the repeats](../decisions/weight-limit.md), so it can exceed the operator's status.
 
 **Test.** `test_hospital_that_missed_an_attempt_at_a_lower_epsilon_spends_no_more_than_the_model_counts`.

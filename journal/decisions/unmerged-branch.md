@@ -1,7 +1,7 @@
 # What was taken from a branch that failed CI
 
-After 0.3.0, a branch mixed bug fixes with speed work. It failed CI on two tests ([one](simulation-process-state.md),
-[two](seeded-accuracy-tests.md)), and only its final tree survived. It was split by hunk. Commit hashes in the journal that
+After 0.3.0, a branch mixed bug fixes with speed work. It failed CI on two tests ([one](../bugs/simulation-process-state.md),
+[two](../bugs/seeded-accuracy-tests.md)), and only its final tree survived. It was split by hunk. Commit hashes in the journal that
 this repository lacks belong to that branch, and figures measured on them include its speed work.
 
 | Taken | Why |

@@ -39,7 +39,7 @@ In six more runs for 0.4.0, on two cores of a shared machine, the first leader a
 | 10 to 30 s | 18 and 3 in 360 s | 50 s |
 
 Both attempts were rejected. The higher limit alone gained nothing in the one pair of simultaneous runs (5 and 3 each). The higher minimum helped, but one paused key server of four then
-stopped the rounds of 20 hospitals for 25 s instead of 5. Raising it only after a late reply was [undone too](slow-key-server.md), so this stays open.
+stopped the rounds of 20 hospitals for 25 s instead of 5. Raising it only after a late reply was [undone too](../bugs/slow-key-server.md), so this stays open.
 
 ## Two commits that nobody had reviewed
 

@@ -41,7 +41,7 @@ The third had a cause in the choice of overlap and spares. It lowers the rate on
 ## Small federations
 
 The property missed the worst stalls of 0.3.0, since its federations had many hospitals to spare, and its nodes failed cleanly. `small_federations.py` adds one hospital or none to spare,
-key devices, slow lines, hung calls and disks, and faults that last. It finds three of those stalls when they are planted again, and found [a new one](one-direction-hid-a-stopped-link.md).
+key devices, slow lines, hung calls and disks, and faults that last. It finds three of those stalls when they are planted again, and found [a new one](../bugs/one-direction-hid-a-stopped-link.md).
 After that fix, the seeds 0 to 99 passed, at 13 CPU-seconds each.
 
 - With the tiny model, the planner's reserve per pad exceeded the pad, so no key rate was both scarce and sufficient. That profile has a model of 400 values.
@@ -57,4 +57,4 @@ Five fail, of 6000 to 6159 with `--recovery` and 100 to 149 with `--small`. No l
 | 6122 | No round | With wrong clocks, coordinators that return after a forced recovery wait for a second `padsum recover`, and the status says so. The other seeds' operator follows that advice, and now this one does too. Rounds resume after 4 s |
 | 6045 | 61% of the rate | The baseline includes a burst of four overlapping rounds in 1.2 s. Otherwise rounds are about 1.5 s apart, before the faults and after |
 | 6105, 6129 | 68% and just under 70% | A burst of overlapping rounds at the window's edge. The next window has 97% and 131%, and ten windows average 94% and 101%. In 6105, three rounds are open when the window ends |
-| 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also [lacked a pad](small-pads-overdrew-buffers.md). Since that fix, this seed hangs a follower's disk instead, as an independent check by a model noticed. The test now selects the leader: 1 of 22 seeds resumes at 69%, and is an expected failure |
+| 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also [lacked a pad](../bugs/small-pads-overdrew-buffers.md). Since that fix, this seed hangs a follower's disk instead, as an independent check by a model noticed. The test now selects the leader: 1 of 22 seeds resumes at 69%, and is an expected failure |

@@ -1,0 +1,323 @@
+# Bugs of 0.3.0
+
+One file per bug, and per bug that a fix caused. The project's [README](../../README.md#known-issues) lists those that are still open.
+
+- [A 16-bit color PNG lost its low byte](16-bit-color-png.md)
+- [A job command that had timed out ran later](abandoned-job-command-ran-later.md)
+- [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
+- [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
+- [Sites that had missed the lost rounds left repeated centering no weight](absent-sites-spoiled-repeated-centering.md)
+- [An added operator became the signer](added-operator-became-the-signer.md)
+- [After a recovery, every hospital counted as left out](all-left-out-after-recovery.md)
+- [A PNG file with several frames was accepted](animated-png.md)
+- [Three commands at the authority misled the operator](authority-commands-misled.md)
+- [An ONNX backbone's channels-last output was averaged over the wrong axes](backbone-with-channels-last.md)
+- [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
+- [Every backup failed once an archived model was lost everywhere](backup-failed-on-a-lost-archived-model.md)
+- [A backup failed if one follower's disk was dead](backup-from-a-dead-disk.md)
+- [A backup did not report its damaged copy of a job's first model](backup-ignored-damaged-job-model.md)
+- [One backup of a restored log blocked its directory](backup-of-replaced-leader-entries.md)
+- [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
+- [`export --best` on small validation splits](best-version-on-small-splits.md)
+- [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
+- [A burst of connections at one port ended handshakes at another](burst-at-one-port-ended-handshakes.md)
+- [An entry whose write had been cancelled was overwritten without a copy](cancelled-write-was-not-archived.md)
+- [The simulation's checker forgot rounds that a recovery had kept](checker-forgot-saved-rounds.md)
+- [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
+- [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
+- [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)
+- [`bronchopneumonia` was a negative for pneumonia](compound-finding-was-negative.md)
+- [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
+- [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
+- [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
+- [A job update left a stale control variate](control-variates-after-update.md)
+- [Costs that only a hospital's own ledger had](costs-lost-with-a-ledger.md)
+- [One damaged log entry blocked every export from a backup](damaged-backup-blocked-every-export.md)
+- [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
+- [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
+- [A damaged control variate spoiled the model](damaged-feedback.md)
+- [A flipped bit gave a read-only operator full access](damaged-issued-certificate.md)
+- [One flipped bit in `jobs.json` gave a wrong export, which a prune made permanent](damaged-job-index.md)
+- [A damaged JPEG file was accepted](damaged-jpeg.md)
+- [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
+- [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
+- [Damaged lossless JPEG data in a DICOM file was accepted](damaged-lossless-jpeg.md)
+- [A damaged PNG file was accepted](damaged-png.md)
+- [One flipped bit in an old line of `sent.jsonl` kept a site from starting](damaged-sent-line-stopped-a-site.md)
+- [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
+- [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
+- [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
+- [A key device for an added hospital blocked changes of the servers](device-of-added-hospital-blocked-moves.md)
+- [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
+- [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
+- [A device that reported no stock never supplied a round](device-without-reported-stock.md)
+- [A valid DICOM file with a diagonal pattern was refused as sheared](dicom-diagonal-pattern-refused.md)
+- [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [A damaged JPEG precision in a DICOM file gave wrong pixels or a crash](dicom-jpeg-precision.md)
+- [A DICOM file with `Rows` and `Columns` swapped was imported sheared](dicom-rows-and-columns-swapped.md)
+- [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
+- [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
+- [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
+- [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
+- [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
+- [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
+- [One wrong byte in the only newest log cost all later rounds](entries-behind-a-damaged-frame.md)
+- [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
+- [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
+- [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
+- [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
+- [A valid read-only operator hid another's expired certificate](expired-operator-beside-read-only.md)
+- [An expired operator certificate still signed jobs](expired-operator-signature.md)
+- [`export --best` advised `export --best`](export-advised-itself.md)
+- [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
+- [A failed disk beside a returning coordinator stopped the rounds (open in part)](failed-disk-beside-an-excluded-replica.md)
+- [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
+- [A column of findings was ignored as history](finding-column-taken-for-history.md)
+- [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
+- [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
+- [A finished job left the status degraded](finished-job-looked-degraded.md)
+- [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
+- [A `client_fn` that runs once per process never trained](flower-client-function-ran-once.md)
+- [One Flower client served a whole job](flower-client-reused.md)
+- [Replaced Flower clients stayed in memory](flower-clients-stayed-in-memory.md)
+- [A `get_parameters` that takes only keywords failed `job start`](flower-keyword-config.md)
+- [Flower exports held negative variances](flower-negative-variances.md)
+- [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [A Flower client's scores can depend on its training records](flower-scores-depend-on-training-records.md)
+- [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
+- [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
+- [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
+- [Variances that an earlier release had missed stayed negative](flower-unmarked-variances.md)
+- [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
+- [A Flower client's variances were guessed by position](flower-variances-guessed.md)
+- [A trainable Keras weight named `variance` lost its sign](flower-weight-named-variance.md)
+- [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
+- [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
+- [Longer forked logs hid the advice for a damaged segment](forked-log-hid-a-damaged-segment.md)
+- [An old copy of the authority undid a removal](forked-rosters.md)
+- [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
+- [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
+- [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
+- [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
+- [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
+- [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
+- [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
+- [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
+- [A column of history beside the findings was refused](history-column-refused.md)
+- [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
+- [Removing too many hubs stopped all rounds](hub-cannot-be-replaced.md)
+- [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
+- [A leader's hung disk and a dead follower pause the rounds (open)](hung-leader-with-a-dead-follower.md)
+- [A server with a hung write does not exit on SIGTERM (open)](hung-write-blocks-the-exit.md)
+- [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
+- [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
+- [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
+- [A new leader awaited an inherited round's silent holders](inherited-round-awaited.md)
+- [An interrupted upload started again](interrupted-uploads.md)
+- [A new leader ignored the interval](interval-after-leader-change.md)
+- [The report's 95% intervals covered less](intervals-covered-too-little.md)
+- [The job index kept its own account of a job](job-index-own-account.md)
+- [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
+- [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
+- [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
+- [A damaged JPEG marker with unusual subsampling aborted the process](jpeg-marker-with-unusual-subsampling.md)
+- [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
+- [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
+- [JPEG data with unusual subsampling was refused](jpeg-subsampling-refused.md)
+- [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
+- [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
+- [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
+- [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
+- [A site stored its last model version after 60 s instead of 10](late-site-model.md)
+- [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
+- [A leader without a model ignored the hospitals' log entries](leader-without-model-ignored-hospitals.md)
+- [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
+- [A site showed a lifetime epsilon of 0 after a job without privacy](lifetime-epsilon-without-privacy.md)
+- [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
+- [Entries in the page cache counted as stored](log-in-page-cache-only.md)
+- [`padsum recover` showed no extent of a loss that ended with a pause](lost-pause-hid-lost-rounds.md)
+- [A recovery undid a lowered epsilon](lost-revision.md)
+- [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
+- [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
+- [A resumed snapshot of a hospital's memory repeated its pads](memory-snapshots.md)
+- [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
+- [The modality column overrode DICOM](modality-column-against-dicom.md)
+- [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
+- [Errors for `squeeze()` and recurrent layers named no cause](module-errors-without-a-cause.md)
+- [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
+- [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
+- [A module without any gradient finished its job as a success](module-without-gradient.md)
+- [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
+- [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
+- [`pneumonia; ruled out` was a positive](negation-as-list-item.md)
+- ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
+- [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
+- [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
+- [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
+- [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
+- [Discarding a job charged every hospital for all earlier jobs](discarded-job-lost-participation.md)
+- [Discarding a job hid earlier jobs without privacy](discarded-job-hid-unprotected-jobs.md)
+- [A recovery refused a later model than it had listed](recovery-refused-a-later-model.md)
+- [A restart during a recovery forgot the accepted loss](restart-forgot-the-accepted-loss.md)
+- [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
+- [An old log replaced intact disks](old-log-replaced-intact-disks.md)
+- [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
+- [One site's hung disk stopped all rounds on key devices](one-direction-hid-a-stopped-link.md)
+- [Status 429 on one site's links stopped all rounds](one-link-paused-a-device.md)
+- [One link's short key lifetime limited all links](one-short-key-lifetime.md)
+- [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
+- [An operator's own certificate expired without a warning](operator-certificate-expired-silently.md)
+- [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
+- [A module with an `orthogonal` layer trained, but had no ONNX export](orthogonal-layer-export.md)
+- [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
+- [PadChest's own table was refused](padchest-table-refused.md)
+- [Patients were merged, or counted twice](patient-identity.md)
+- [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
+- [Another spelling of a patient ID spent a second budget](patient-spelling-changes-split.md)
+- [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
+- [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
+- [`padsum plan` approved links on which the first training round never opened](plan-omitted-the-first-field.md)
+- [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
+- [A late process loaded a plug-in that was edited during its job](plugin-edited-during-a-job.md)
+- [A plug-in's global variables outlived its object](plugin-global-variables.md)
+- [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
+- [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)
+- [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
+- [The verdict was critical between rounds that were saved on schedule](preview-in-the-worst-case-field.md)
+- [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
+- [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
+- [Where the documents weakened a promise, or disagreed](promises-against-documents.md)
+- [A proxy that answered 204 left a site without key](proxy-status-for-key-servers.md)
+- [An earlier job's lost model made every prune fail](prune-after-a-lost-model.md)
+- [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
+- [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
+- [The advised `member publish` did not publish a removal](publish-from-an-outdated-bundle.md)
+- [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
+- [A note that starts with a quoted word was refused](quoted-word-refused.md)
+- [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
+- [An import into an existing directory was readable by every user](readable-data-set.md)
+- [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
+- [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
+- [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
+- [`padsum recover` returned to an earlier model than it had listed](recover-returned-to-an-unlisted-model.md)
+- [`padsum recover` waited silently for a hung disk](recover-waited-for-a-hung-disk.md)
+- [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
+- [A recovery to before centering degraded the whole job](recovery-before-centering.md)
+- [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
+- [A recovery replaced a site's finished model with an earlier one](recovery-replaces-site-model.md)
+- [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
+- [After `site leave`, `site refuse` refused an earlier job](refusal-after-leaving.md)
+- [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
+- [A coordinator whose dials were refused lost its leader several times a second](refused-dials-hid-a-leader.md)
+- [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
+- [A new import moved patients between splits](reimport-moves-patients.md)
+- [A rejected row of `--metadata` was dropped](rejected-metadata-row.md)
+- [A site that had joined again refused the running job after an upgrade](rejoined-site-refused-after-upgrade.md)
+- [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
+- [`member remove` did not say that too few hubs remain](removal-of-too-many-hubs.md)
+- [Lost centering rounds multiplied every later step](repeated-centering-step.md)
+- [Repeated key offers filled a slow line](repeated-key-offers.md)
+- [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
+- [A running replica ignored a leader of a lower generation](replica-of-a-forgotten-generation.md)
+- [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
+- [The report counted rounds that a recovery had discarded](report-counted-discarded-rounds.md)
+- [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
+- [A full coordinator could not follow a prune if a checkpoint exceeded its reserve](reserve-smaller-than-a-checkpoint.md)
+- [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
+- [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
+- [A rolling restart paused the rounds for seconds](restart-left-no-etcd-member-answering.md)
+- [A rolling restart ended at one unanswered poll, and ignored a failed etcd member](rolling-restart-health-checks.md)
+- [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
+- [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
+- [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
+- [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
+- [A restore omits the intact models from before a prune (open)](restore-omits-checkpoints-before-a-prune.md)
+- [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
+- [A restore did not rebuild the damaged checkpoint of a pause](restore-refused-a-damaged-pause-checkpoint.md)
+- [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
+- [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
+- [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
+- [A recovered job resumed without a privacy budget](resumed-job-without-budget.md)
+- [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
+- [`site review` did not mark changed `views` or `label_map`](review-omitted-changed-views.md)
+- [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
+- [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
+- [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [A change of the roster cost a round, and its repetition waited for one](roster-change-cost-a-round.md)
+- [A server confirmed a roster before it had stored it](roster-confirmed-before-its-write.md)
+- [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
+- [Less weight per hospital in a large roster](roster-weight.md)
+- [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)
+- [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
+- [A route fault hides a failed etcd member from a rolling restart (open)](route-fault-hides-etcd-fault.md)
+- [A route that broke only uploads stopped all rounds](route-that-breaks-uploads.md)
+- [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
+- [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
+- [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
+- [`site sent` omitted some saved rounds](saved-rounds-missing-from-record.md)
+- [A secondary diagnosis was dropped](second-column-of-findings.md)
+- [Concatenated tables got swapped labels](second-header-with-other-columns.md)
+- [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
+- [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
+- [A second upgrade stalled](second-upgrade-stalled.md)
+- [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
+- [Shares left before their records were on disk](share-sent-before-its-record.md)
+- [A restored device's short replay masked two updates](shifted-replay.md)
+- [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
+- [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
+- [Simulated hospitals shared one process](simulated-hospitals-shared-a-process.md)
+- [A second simulation trained a module's old code](simulation-of-an-edited-module.md)
+- [A simulation's trace depended on earlier tests](simulation-process-state.md)
+- [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
+- [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [One slow key server of four nearly stopped training](slow-key-server-readmitted.md)
+- [Key servers that all take over 6 s stop training](slow-key-server.md)
+- [A slow line counted as failed while its bytes arrived](slow-line-counted-as-failed.md)
+- [Coordinators behind slow or partly dead names](slow-name-resolution.md)
+- [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)
+- [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
+- [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
+- [With key devices, overlapping rounds were planned with key that was gone](small-pads-overdrew-buffers.md)
+- [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
+- [A module with `spectral_norm` was refused](spectral-norm-refused.md)
+- [Ledgers that missed uploads](spent-budget.md)
+- [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
+- [An edited plug-in ran its cached bytecode](stale-plugin-bytecode.md)
+- [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
+- [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
+- [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
+- [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
+- [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
+- [A stray quote split a cell, and positives became negatives](stray-quote-split-a-cell.md)
+- [The status was healthy although stricter sites would refuse the round](stricter-policy-looked-healthy.md)
+- [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
+- [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
+- [`normal?` was a certain positive](uncertain-normal.md)
+- [`job update` refused to sign or convert an unchanged job](unchanged-update-refused.md)
+- [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
+- [The two ends of a link expired its key at different times](unequal-key-ages.md)
+- [One run on the X-rays had an AUC of 0.889](unexplained-low-auc.md)
+- [`padsum plan` read the column `KeyRateKbps` as bytes per second](unit-inside-a-header-word.md)
+- [Unlabelled images became positive for class 0](unlabelled-class-index.md)
+- [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
+- [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
+- [An image whose finding was `pending` was a negative](unread-image-was-negative.md)
+- [An entry whose commit was never recorded moved to `replaced/`](unrecorded-commit-was-replaced.md)
+- [New bundle directories were not synced](unsynced-bundle-directories.md)
+- [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
+- [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
+- [An updated job lost its best version or its test](updated-job-loses-best.md)
+- [After an upgrade, the status omitted what a recovery of 0.3.0 had lost](upgrade-hid-lost-epsilon.md)
+- [An upgraded job resumed without the sites that knew its lost rounds](upgrade-resumed-without-witnesses.md)
+- [The upgrade's steps excluded a site from the running job](upgrade-steps-excluded-a-site.md)
+- [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
+- [The upgrade's job update was refused while a coordinator was down](upgrade-without-one-coordinator.md)
+- [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
+- [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
+- [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
+- [`padsum verify --merge` missed a key ID that servers on two machines had delivered](verify-missed-a-key-from-two-machines.md)
+- [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
+- [The hospitals' veto was ignored after a key replacement](veto-under-a-replaced-key.md)
+- [The way back stalled, and readmitted a removed hospital](way-back-steps.md)
+- [A lying leader could withhold a revocation](withheld-revocation.md)
