@@ -27,7 +27,7 @@ from padsum.launcher.daemon import raise_open_file_limit
 from padsum.operations.client import OperatorClient
 from padsum.protocol.log import Entry, JobChanged, RoundSaved
 from padsum.protocol.signing import compute_digest
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 
 WIPE_AT_S = 40.0
 WARM_UP_S = 15.0
@@ -47,7 +47,7 @@ async def write_log(directory, config, round_count, aggregate_bytes):
                 body = replace(body, aggregate_digest=compute_digest(aggregate))
                 blobs[body.aggregate_digest] = aggregate
             entry = Entry(index, entry_hash, 1, 0, time.time(), body, bytes(64))
-            records.append(Record(entry, Ballot(1, 1, index), index - 1))
+            records.append(LogRecord(entry, Ballot(1, 1, index), index - 1))
             entry_hash = entry.entry_hash
             if len(records) == BATCH_RECORD_COUNT or index == len(bodies):
                 await store.append_records(records, blobs)

@@ -104,7 +104,7 @@ def create_script(options):
 
     script = ScaleScript()
     script.delay_messages(StockReport)
-    script.run_until(lambda: all(hospital.following.is_welcomed for hospital in script.hospitals))
+    script.run_until(lambda: all(hospital.session.is_accepted for hospital in script.hospitals))
     script.run_for(0.5)
     script.delay_messages()
     return script

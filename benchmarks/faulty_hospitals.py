@@ -1,6 +1,6 @@
 """What two hospitals that always send random bytes cost. Usage: faulty_hospitals.py DATASET|synthetic SEED_COUNT
 
-`synthetic` has 1,000 images per hospital and 14 labels. See journal/suspect-search.md.
+`synthetic` has 1,000 images per hospital and 14 labels. See journal/decisions/suspect-search.md.
 """
 
 import sys

@@ -21,7 +21,7 @@ from padsum.operations.backup_files import BackupLog, BackupManifest, write_mani
 from padsum.protocol.log import Entry, JobChanged, RoundClosed, RoundOpened, RoundSaved
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 
 HOSPITAL_IDS = tuple(range(40))
 DIGEST = bytes(32)
@@ -51,7 +51,7 @@ async def write_backup(directory, round_count, job_count):
             index, entry_hash = store.head_state.index, store.head_state.head_hash
             for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
                 entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64))
-                records.append(Record(entry, Ballot(), index))
+                records.append(LogRecord(entry, Ballot(), index))
                 index, entry_hash = entry.index, entry.entry_hash
             await store.append_records(records, {model.digest: model.serialize()})
     write_manifest(

@@ -1,4 +1,4 @@
-"""Estimates of each hospital's prevalences beyond those of `padsum leakage`. See journal/privacy-check.md."""
+"""Estimates of each hospital's prevalences beyond those of `padsum leakage`. See journal/decisions/privacy-check.md."""
 
 import statistics
 from concurrent.futures import ProcessPoolExecutor

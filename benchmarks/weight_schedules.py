@@ -2,7 +2,7 @@
 
 They spend the whole job on that target, and try to give the other participants less weight. No record affects a weight,
 so each schedule runs once on real contributors. Its sums equal one view of the target's values with Gaussian noise and
-the others' weight jitter, which are then drawn for many federations. See journal/privacy-check-0.3.md.
+the others' weight jitter, which are then drawn for many federations. See journal/decisions/privacy-check-0.3.md.
 """
 
 import math

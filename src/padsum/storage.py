@@ -69,7 +69,7 @@ def write_durably(path: Path, data: bytes) -> None:
 def rewrite_durably(path: Path, data: bytes) -> None:
     """Like `write_durably`, for a file that one thread rewrites in every round. Two inodes take turns.
 
-    Allocating an inode for each write took an eighth of a hospital's CPU time (journal/round-cpu.md).
+    Allocating an inode for each write took an eighth of a hospital's CPU time (journal/decisions/round-cpu.md).
     """
     spare_path, kept_path = (f"{path.parent}/{TEMPORARY_PREFIX}{path.name}.{n}{TEMPORARY_SUFFIX}" for n in (0, 1))
     with open(os.open(spare_path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:

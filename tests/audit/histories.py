@@ -12,7 +12,7 @@ from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.bench.recorder import Recorder
 from padsum.protocol.log import Entry, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.segments import FORMAT_VERSION, SegmentHeader, encode_frame
 
 HOSPITAL_IDS = tuple(range(13))
@@ -147,7 +147,7 @@ class HistoryBuilder:
             replica_directory = directory / f"coordinator-{coordinator_id}" / "data" / "replica"
             (replica_directory / "log").mkdir(parents=True)
             records = [
-                Record(Entry(index + 1, b"", 1, 0, 0.0, body), Ballot(), index) for index, body in enumerate(bodies)
+                LogRecord(Entry(index + 1, b"", 1, 0, 0.0, body), Ballot(), index) for index, body in enumerate(bodies)
             ]
             frames = map(encode_frame, [SegmentHeader(FORMAT_VERSION, LogState()), *records])
             (replica_directory / "log" / "000000000001.log").write_bytes(b"".join(frames))

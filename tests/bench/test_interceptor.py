@@ -8,7 +8,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol import messages, round_messages
-from padsum.protocol.invitations import Invitation
+from padsum.protocol.assignments import MemberAssignment
 from padsum.protocol.log import Entry, RoundClosed
 from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import ConnectionClosedError
@@ -36,7 +36,7 @@ def build_round(round_id, holder_ids=(0, 1)):
     own, other = (round_messages.Manifests(round_id, (sender_id,), ((),), (b"",), b"", b"") for sender_id in (0, 1))
     entry = Entry(1, b"", 1, 0, 0.0, RoundClosed(round_id, b"", (0, 1), b""))
     steps = [
-        (False, round_messages.Open(plan, Invitation(b""))),
+        (False, round_messages.Open(plan, MemberAssignment(b""))),
         (True, round_messages.Upload(round_id, own, b"")),
         (False, other),
         (False, own),

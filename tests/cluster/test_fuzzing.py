@@ -72,15 +72,15 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
-        match blobs.attach_blob(message, is_welcomed=False):
+        match blobs.attach_blob(message, is_accepted=False):
             case messages.BlobPart():
                 blobs.add_part(message)
                 continue
             case messages.Beacon(int(term)) if not task_id:
                 connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1, b"")))
-            case messages.Snapshot(data):
+            case messages.ModelSnapshot(data):
                 task_id = load_model(data).task.task_id
-            case messages.Welcome():
+            case messages.SessionAccepted():
                 fuzzer.hints["ended_round_id"] = message.ended_round_id
             case messages.Publish(entry):
                 fuzzer.hints["ended_round_id"] = entry.body.round_id

@@ -16,7 +16,7 @@ from padsum.events import AuditRecord, MessageRefused
 from padsum.launcher.cluster import LocalCluster, list_daemon_names
 from padsum.masking.layout import build_scheme
 from padsum.masking.policy import Policy
-from padsum.protocol.invitations import Invitation, build_nonce_tree
+from padsum.protocol.assignments import MemberAssignment, build_nonce_tree
 from padsum.protocol.macs import Authenticator, get_mac
 from padsum.protocol.manifests import authenticate_manifest
 from padsum.protocol.round_messages import Acknowledge, Decline, Open, Reject, Response, Unmask
@@ -282,7 +282,7 @@ async def test_nonce_in_another_leaf_is_refused(coordinator, sites):
     for index, depth in [(15, 4), (VICTIM_ID + 16, 5)]:
         root, proofs = build_nonce_tree(coordinator.boot_nonces | {VICTIM_ID: bytes(16), index: nonce}, depth)
         for proof in (proofs[index], proofs[VICTIM_ID], proofs[index][:-32], b""):
-            coordinator.send([VICTIM_ID], Open(replace(plan, nonce_root=root), Invitation(proof)))
+            coordinator.send([VICTIM_ID], Open(replace(plan, nonce_root=root), MemberAssignment(proof)))
             await expect_refusals(coordinator, sites, [VICTIM_ID], "does not have this process's boot nonce")
 
 
@@ -383,7 +383,7 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
 
     refusal_count = len(read_refusals(sites, VICTIM_ID))
     del coordinator.statuses[VICTIM_ID]
-    coordinator.send_welcome([VICTIM_ID], old_version, old_model)
+    coordinator.send_acceptance([VICTIM_ID], old_version, old_model)
     await wait_until_async(lambda: VICTIM_ID in coordinator.statuses)
     [refusal] = read_refusals(sites, VICTIM_ID)[refusal_count:]
     assert f"model version round_id={old_version.round_id} does not follow" in refusal.reason

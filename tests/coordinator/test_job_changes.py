@@ -22,7 +22,7 @@ async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_mo
     state = LogState(job_status=status, version=ModelVersion(100_000, 9, b"digest"), version_entry=entry)
     leadership, models = mock.AsyncMock(), mock.AsyncMock()
     models.get_history.side_effect = BlobUnavailableError
-    models.find_remaining_model.return_value = mock.Mock(digest=b"digest", serialize=lambda: b"model")
+    models.find_recoverable_model.return_value = mock.Mock(digest=b"digest", serialize=lambda: b"model")
 
     await job_changes.pause_recovered_job(leadership, state, models)
 
@@ -40,7 +40,7 @@ def build_model_store(accepted_loss, remaining_digest):
     """Return a ModelStore that cannot rebuild the last model."""
     models = mock.AsyncMock(accepted_loss=accepted_loss)
     models.get_history.side_effect = BlobUnavailableError
-    models.find_remaining_model.return_value = remaining_digest and mock.Mock(digest=remaining_digest)
+    models.find_recoverable_model.return_value = remaining_digest and mock.Mock(digest=remaining_digest)
     models.is_later_model.return_value = False
     return models
 
@@ -97,7 +97,7 @@ async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(recove
 
 async def test_job_after_a_discarded_one_inherits_the_costs_of_earlier_jobs_without_any_ledger(recovered_state):
     first = save_rounds(create_model(build_job()), 3).progress
-    second = save_rounds(create_model(build_job(), previous=first), 5).progress.raise_costs({"ab": {"train": 1.0}})
+    second = save_rounds(create_model(build_job(), previous=first), 5).progress.merge_costs({"ab": {"train": 1.0}})
     leadership, archive = mock.AsyncMock(), mock.AsyncMock()
     archive.list_jobs.return_value = [requests.JobInfo(number, 0.0) for number in (1, 2, 3, 4)]
     archive.get_progress.side_effect = [BlobUnavailableError, second]

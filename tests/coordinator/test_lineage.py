@@ -17,7 +17,7 @@ def extend_log(state, body, term, wall_time):
 
 
 def get_work_index(state, has_configured_job):
-    return build_lineage(state, state, None, has_configured_job).work.position.index
+    return build_lineage(state, state, None, has_configured_job).last_model_entry.position.index
 
 
 def test_only_the_start_of_the_configured_job_is_no_work():
@@ -37,8 +37,11 @@ def test_forced_recovery_covers_only_earlier_work(is_released_state, term, wall_
     if is_released_state:
         recovered = replace(recovered, forced_recovery_time=0.0, first_job_index=0)
     other = extend_log(common, PAUSE, term, wall_time)
-    work, lineage = build_lineage(other, other, None, False).work, build_lineage(recovered, recovered, None, False)
+    work, lineage = (
+        build_lineage(other, other, None, False).last_model_entry,
+        build_lineage(recovered, recovered, None, False),
+    )
 
-    local = LocalState(last=lineage.last_work, lineage=lineage, forked_positions=(work.position,))
+    local = LocalState(last=lineage.head_model_position, lineage=lineage, forked_positions=(work.position,))
 
     assert lacks_entry(local, work) != is_covered

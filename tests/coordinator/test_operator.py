@@ -39,9 +39,9 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
 
 def create_job_service(tmp_path, model, closed_round_count=0):
     term = mock.AsyncMock()
-    term.hold_rounds, term.leader.history.model = contextlib.nullcontext, model
+    term.quiesce_rounds, term.leader.history.model = contextlib.nullcontext, model
     term.leader.state = LogState(job_status="running", job_closed_round_count=closed_round_count)
-    replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, describe_doubt=lambda: None)
+    replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, get_unverified_reason=lambda: None)
     return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
 
 

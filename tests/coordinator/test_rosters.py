@@ -100,7 +100,7 @@ async def test_roster_change_that_loses_its_term_goes_to_the_next_leader(config,
     membership.remove_member(authority := load_authority(config.bundle_directory.parent), "coordinator-2")
     term = mock.MagicMock(leader=mock.Mock(state=LogState(signed_roster=config.signed_roster), history=None))
     term.commit_change = mock.AsyncMock(side_effect=ReplicationError("the outcome is unknown"))
-    term.hold_rounds = contextlib.nullcontext
+    term.quiesce_rounds = contextlib.nullcontext
     service = operator.OperatorService(config, mock.Mock(state=LogState()), mock.Mock(), lambda: term)
     monkeypatch.setattr(service, "_confirm_term", mock.AsyncMock(return_value=term))
 
@@ -116,7 +116,7 @@ async def test_committed_roster_is_confirmed_without_a_wait_for_the_active_round
 
     await service.handle_request(requests.ChangeRoster(authority.read_roster()))
 
-    term.hold_rounds.assert_not_called()
+    term.quiesce_rounds.assert_not_called()
 
 
 @pytest.mark.parametrize(

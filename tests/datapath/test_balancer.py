@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 
 from padsum.datapath.balancer import FIRST_AVOIDANCE_S, Balancer
-from padsum.datapath.moves import Moves
+from padsum.datapath.migrations import SessionMigrations
 
 LEADER = "coordinator-0"
 COORDINATORS = [LEADER, "coordinator-1", "coordinator-2"]
@@ -17,9 +17,9 @@ def create_balancer(hospital_count, get_round_trips, aggregator_count=None):
     return balancer
 
 
-def apply_moves(balancer, names, is_spread):
-    balancer.names |= balancer.plan_moves(names, is_spread, len(balancer.names))
-    assert not balancer.plan_moves(names, is_spread, len(balancer.names))
+def apply_moves(balancer, names, is_load_balanced):
+    balancer.names |= balancer.plan_moves(names, is_load_balanced, len(balancer.names))
+    assert not balancer.plan_moves(names, is_load_balanced, len(balancer.names))
     return Counter(balancer.names.values())
 
 
@@ -32,14 +32,14 @@ def record_rounds(balancer, latencies_s, period_s, relay_s=0.02, start_time=0.0)
 
 
 @pytest.mark.parametrize(
-    ("latency_s", "period_s", "relay_s", "is_spread"),
+    ("latency_s", "period_s", "relay_s", "is_load_balanced"),
     [(6.0, 7.0, 0.02, True), (6.0, 180.0, 0.02, False), (0.3, 0.4, 0.08, False), (0.1, 0.85, 0.0003, False)],
     ids=["narrow link", "paced", "latency is the limit", "key is the limit"],
 )
-def test_hospitals_are_spread_only_if_uploads_limit_the_rate(latency_s, period_s, relay_s, is_spread):
+def test_hospitals_are_spread_only_if_uploads_limit_the_rate(latency_s, period_s, relay_s, is_load_balanced):
     balancer = Balancer(LEADER, None)
     record_rounds(balancer, {LEADER: latency_s}, period_s, relay_s)
-    assert balancer.is_spread(40, has_aggregator_nodes=False) == is_spread
+    assert balancer.is_load_balanced(40, has_aggregator_nodes=False) == is_load_balanced
 
 
 def test_spread_uses_every_link_and_direct_mode_undoes_it():
@@ -70,7 +70,7 @@ def test_slow_aggregator_is_avoided_for_a_while_but_not_if_all_are_slow():
 def test_hospital_that_never_moves_pauses_the_rounds_rarely():
     balancer = create_balancer(40, lambda _: dict.fromkeys(COORDINATORS, 0.02))
     balancer.names[0] = COORDINATORS[1]
-    moves, held_tick_count = Moves(balancer, 0.0), 0
+    moves, held_tick_count = SessionMigrations(balancer, 0.0), 0
     for tick in range(6000):
         moves.is_outdated = True
         moves.plan_moves(COORDINATORS, False, 40, range(40), tick / 10)

@@ -16,7 +16,7 @@ from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.manifests import get_max_message_bytes
-from padsum.protocol.messages import BlobPart, Hello, Snapshot, decode_coordinator_message, encode_message
+from padsum.protocol.messages import BlobPart, Hello, ModelSnapshot, decode_coordinator_message, encode_message
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
@@ -26,7 +26,7 @@ from tests.support.fuzzing import Fuzzer
 from tests.transport.test_framing import pop_bytes
 
 MODEL = random.Random(1).randbytes(5 * PART_BYTES + 17)
-SNAPSHOT = Snapshot(memoryview(MODEL), compute_digest(MODEL))
+SNAPSHOT = ModelSnapshot(memoryview(MODEL), compute_digest(MODEL))
 
 
 class Relay:
@@ -74,7 +74,7 @@ def receive_frames(receiver, frames):
         if isinstance(message, BlobPart):
             receiver.add_part(message)
         else:
-            return receiver.attach_blob(message, is_welcomed=False)
+            return receiver.attach_blob(message, is_accepted=False)
     return None
 
 
@@ -109,7 +109,7 @@ def test_snapshot_crosses_the_link_once_and_all_hospitals_share_its_parts(relay)
     assert all(receive_frames(BlobReceiver(), frames).model == MODEL for frames in inboxes)
 
 
-def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_until_the_welcome():
+def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_until_the_acceptance():
     receiver, part_counts, leader = BlobReceiver(), [], Script().leader
     for session_number, delivered_count in enumerate((2, 0, 3, 2, 1), 1):
         relay = Relay(leader)

@@ -11,19 +11,19 @@ def create_exchange(version):
     return exchange
 
 
-def list_offer_times(exchange, server_version, is_welcomed, start_time=0):
+def list_offer_times(exchange, server_version, is_accepted, start_time=0):
     beacon = Beacon(None, roster_version=server_version, own_roster_version=server_version)
     times = range(start_time, start_time + 30)
-    return [now for now in times if exchange.answer_beacon("coordinator-2", beacon, is_welcomed, now)]
+    return [now for now in times if exchange.answer_beacon("coordinator-2", beacon, is_accepted, now)]
 
 
 @pytest.mark.parametrize(
-    ("server_version", "is_welcomed", "expected_times"),
+    ("server_version", "is_accepted", "expected_times"),
     [(1, False, [0]), (1, True, [PROPAGATION_TIMEOUT_S]), (2, True, []), (3, True, [WITHHOLDING_TIMEOUT_S])],
 )
-def test_server_with_another_version_gets_one_offer(server_version, is_welcomed, expected_times):
+def test_server_with_another_version_gets_one_offer(server_version, is_accepted, expected_times):
     """A follower that is cut off from its peers is outdated while the hospitals have sessions with the leader."""
-    assert list_offer_times(create_exchange(2), server_version, is_welcomed) == expected_times
+    assert list_offer_times(create_exchange(2), server_version, is_accepted) == expected_times
 
 
 def test_offer_is_repeated_for_a_new_roster_or_connection():

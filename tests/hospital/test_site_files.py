@@ -21,7 +21,7 @@ from padsum.operations.doctor import check_bundle
 from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Beacon, Welcome
+from padsum.protocol.messages import Beacon, SessionAccepted
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
@@ -152,8 +152,8 @@ def send_updates(site, *round_ids):
         site.record_message(0, Upload(round_id, None, b""), b"frame")
 
 
-def build_welcome(included_round_id):
-    return Welcome(ModelVersion(), None, None, True, 0, 0, included_round_id, 1.0, 1.0)
+def build_acceptance(included_round_id):
+    return SessionAccepted(ModelVersion(), None, None, True, 0, 0, included_round_id, 1.0, 1.0)
 
 
 def list_saved_ids(config):
@@ -162,14 +162,14 @@ def list_saved_ids(config):
 
 def test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds(config):
     send_updates(Site(config), 1, 2)
-    Site(config).record_inclusion(0, build_welcome(1))
+    Site(config).record_inclusion(0, build_acceptance(1))
     assert list_saved_ids(config) == [1]
 
 
 def test_saved_round_is_recorded_once_the_disk_has_room(config):
     send_updates(site := Site(config), 1)
     with mock.patch("padsum.hospital.site.append_record", side_effect=OSError):
-        site.record_inclusion(0, build_welcome(1))
+        site.record_inclusion(0, build_acceptance(1))
     site.record_inclusion(0, Beacon(1))
     assert list_saved_ids(config) == [1]
 
@@ -177,8 +177,8 @@ def test_saved_round_is_recorded_once_the_disk_has_room(config):
 def test_every_round_that_was_saved_while_the_site_was_down_is_recorded(config):
     send_updates(Site(config), 2, 3, 4)
     # Round 1 was sent from a disk that has been replaced, and round 3 was saved without this site.
-    welcome = msgspec.structs.replace(build_welcome(4), earlier_included_round_ids=(1, 2))
-    Site(config).record_inclusion(0, welcome)
+    acceptance = msgspec.structs.replace(build_acceptance(4), earlier_included_round_ids=(1, 2))
+    Site(config).record_inclusion(0, acceptance)
     assert list_saved_ids(config) == [2, 4]
 
 

@@ -28,7 +28,7 @@ from padsum.operations.site import (
 )
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Welcome
+from padsum.protocol.messages import SessionAccepted
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
 from tests.support.learning import advance_model, build_job
@@ -38,7 +38,7 @@ from tests.support.waiting import wait_until_async
 
 SIGNER = create_operator_signer()
 ROSTER = Roster("test", 1, (), (), 0)
-WELCOME = Welcome(ModelVersion(), None, None, True, 0, 0, 0, 1.0, 1.0)
+ACCEPTANCE = SessionAccepted(ModelVersion(), None, None, True, 0, 0, 0, 1.0, 1.0)
 
 
 def create_job(job_number, signer=SIGNER):
@@ -57,7 +57,7 @@ async def run_site(config, *models, roster=ROSTER):
     site = Site(config)
     site.set_trust((AUTHORITY.certificate, roster))
     for model in models:
-        site.observe_model(model, WELCOME)
+        site.observe_model(model, ACCEPTANCE)
     task = asyncio.create_task(site.run(DaemonStatus, mock.AsyncMock(return_value=())))
     try:
         await wait_until_async(lambda: site._metrics_port)
@@ -75,7 +75,7 @@ async def test_status_shows_only_a_version_that_is_on_disk(config):
     async with run_site(config, model := create_job(1)) as site:
         await asyncio.to_thread(flush_daemon, config)
         while not model.progress.round_count:
-            site.observe_model(model := advance_model(model), WELCOME)
+            site.observe_model(model := advance_model(model), ACCEPTANCE)
         with fill_disk("write_model"):
             status = await asyncio.to_thread(read_site_status, config)
         assert status.job.round_count == 0 and "cannot store the model" in status.problems[0]
@@ -96,7 +96,7 @@ async def test_last_version_is_stored_although_it_closely_follows_a_store(config
     async with run_site(config, model := create_job(1)) as site:
         await wait_until_async(lambda: read_stored_status(config).job)
         while not model.progress.round_count:
-            site.observe_model(model := advance_model(model), WELCOME)
+            site.observe_model(model := advance_model(model), ACCEPTANCE)
         await wait_until_async(lambda: read_stored_status(config).job.round_count)
         [path] = list_model_paths(config.data_directory).values()
         assert read_model(path) == model.serialize()
@@ -106,7 +106,7 @@ async def test_refusal_names_the_current_job_although_its_model_has_no_room(conf
     async with run_site(config, create_job(1)) as site:
         await asyncio.to_thread(flush_daemon, config)
         with fill_disk("write_model"):
-            site.observe_model(model := create_job(2), WELCOME)
+            site.observe_model(model := create_job(2), ACCEPTANCE)
             await asyncio.to_thread(decide_job, config, None)
             site.consent.reload_changed_files()
             assert site.get_abstention(model) == "refused"
@@ -133,7 +133,7 @@ async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier
 )
 async def test_job_list_has_the_operators_status(config, is_running, is_paused, expected_status):
     async with run_site(config, create_job(1)) as site:
-        site.observe_model(create_job(2), replace(WELCOME, is_job_running=is_running, is_job_paused=is_paused))
+        site.observe_model(create_job(2), replace(ACCEPTANCE, is_job_running=is_running, is_job_paused=is_paused))
     assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended", expected_status]
 
 
@@ -175,13 +175,13 @@ async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_aft
     async with run_site(config, create_job(1)) as site:
         set_state(config, "left")
         site.consent.reload_changed_files()
-        site.observe_model(model := create_job(2), WELCOME)
+        site.observe_model(model := create_job(2), ACCEPTANCE)
         await asyncio.to_thread(decide_job, config, None)
         assert (await read_progress(config)).job.name == "job1"
         set_state(config, "active", rejoins=True)
         site.consent.reload_changed_files()
         assert site.get_abstention(model) == "refused"
-        site.observe_model(model, WELCOME)
+        site.observe_model(model, ACCEPTANCE)
         assert (await read_progress(config)).job.name == "job2"
 
 
@@ -253,7 +253,7 @@ async def test_review_marks_changed_views_and_label_maps(config, old_fields, new
         job = await asyncio.to_thread(read_job, config)
         assert "CHANGED" not in describe_job_settings(config, job)
         await asyncio.to_thread(decide_job, config, job.approval_code)
-        site.observe_model(model.update_job(sign_update(model.progress, build_job(**new_fields), SIGNER)), WELCOME)
+        site.observe_model(model.update_job(sign_update(model.progress, build_job(**new_fields), SIGNER)), ACCEPTANCE)
         job = await asyncio.to_thread(decide_job, config, None)
     set_state(config, "paused")
     change_settings(config.bundle_directory, require_approval=True)

@@ -48,7 +48,7 @@ def test_recovery_to_before_centering_keeps_the_center(tmp_path, hospital_level,
         first_round, *_ = itertools.islice(simulate_rounds(model, contributors, Participation(0)), 10)
         contributors = start_hospitals() if is_restarted else contributors
         lost_cost = max(item.ledger.get_job_cost("train", model.progress.job_id) for item in contributors)
-        model = model.replace_progress(model.progress.raise_costs({model.progress.job_id: {"train": lost_cost}}))
+        model = model.replace_progress(model.progress.merge_costs({model.progress.job_id: {"train": lost_cost}}))
         repeated_round = next(simulate_rounds(model, contributors, Participation(0)))
     expected_center, center = (item.model.parameters[: job.feature_count] for item in (first_round, repeated_round))
     # A restart leaves only the repeat's own weight, with three times the noise.

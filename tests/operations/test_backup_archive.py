@@ -9,7 +9,7 @@ from padsum.operations.results import open_results
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.signing import compute_digest
 from padsum.replication import segments
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 from tests.coordinator.test_archive import MemoryLog, start_job
 from tests.support.aggregates import build_aggregate
 
@@ -35,7 +35,7 @@ async def write_backup(directory, damaged_index):
     files = {store.blobs.get_path(digest): data for digest, data in log.blobs.items()}
     header = segments._encode_header(store.segments.read_state(0))
     for entry in log.entries:
-        frame = segments.encode_frame(Record(entry=entry, ballot=Ballot(), commit_index=0))
+        frame = segments.encode_frame(LogRecord(entry=entry, ballot=Ballot(), commit_index=0))
         path = store.segments.get_path(store.segments.get_start(entry.index))
         files[path] = files.get(path, header) + (bytes(len(frame)) if entry.index == damaged_index else frame)
     for path, data in files.items():

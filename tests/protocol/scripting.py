@@ -187,7 +187,7 @@ class Script:
                     self.leader.handle_decoded_sum(round_id)
                 case leader_effects.Fence():
                     self.leader.handle_fence()
-                case leader_effects.Record(event):
+                case leader_effects.RecordEvent(event):
                     self.events.append(event)
 
     def _deliver_item(self, hospital_id, item):
@@ -213,7 +213,7 @@ class Script:
             match effect:
                 case effects.Send(message):
                     self._in_transit.append((hospital_id, self.alter_message(hospital_id, message)))
-                case effects.Record(event):
+                case effects.RecordEvent(event):
                     self.events.append(event)
                 case effects.RecordUpdate(round_id, vector):
                     self.updates[round_id, hospital_id] = vector.copy()

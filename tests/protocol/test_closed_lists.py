@@ -10,10 +10,10 @@ from tests.protocol.scripting import Script
 def reconnect_hospital(script, hospital_id, import_id):
     script.disconnect_hospital(hospital_id)
     hospital = script.hospitals[hospital_id]
-    hospital._identity, hospital.welcome = dataclasses.replace(hospital._identity, import_id=import_id), None
+    hospital._identity, hospital.acceptance = dataclasses.replace(hospital._identity, import_id=import_id), None
     script.connect_hospital(hospital_id)
-    script.run_until(lambda: hospital.welcome is not None)
-    return hospital.welcome
+    script.run_until(lambda: hospital.acceptance is not None)
+    return hospital.acceptance
 
 
 def test_log_names_each_data_set_once_and_before_its_first_unmasking():
@@ -31,10 +31,10 @@ def test_log_names_each_data_set_once_and_before_its_first_unmasking():
     assert reconnect_hospital(script, 1, "b").import_ids == ("b",)
 
 
-def test_welcome_names_a_closed_round_that_was_abandoned():
+def test_acceptance_names_a_closed_round_that_was_abandoned():
     script = Script(max_active_rounds=1)
     script.delay_messages(Response)
     script.run_until(lambda: script.state.abandoned_round_count, 600)
-    welcome = reconnect_hospital(script, 0, "")
-    assert welcome.included_round_id == 0
-    assert welcome.listed_round_id in script.get_bodies(log.RoundClosed)
+    acceptance = reconnect_hospital(script, 0, "")
+    assert acceptance.included_round_id == 0
+    assert acceptance.listed_round_id in script.get_bodies(log.RoundClosed)

@@ -16,9 +16,9 @@ from padsum.masking.id_sets import Ids, convert_from_mask, convert_to_mask, pack
 from padsum.masking.layout import Layout, build_scheme
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
+from padsum.protocol.assignments import build_nonce_tree, create_planned_round, verify_boot_nonce
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.effects import DrawPads, Send
-from padsum.protocol.invitations import build_nonce_tree, create_planned_round, verify_boot_nonce
 from padsum.protocol.log import RoundAbandoned, RoundSaved
 from padsum.protocol.macs import MAC_BYTES, Authenticator
 from padsum.protocol.manifests import split_manifests
@@ -49,12 +49,12 @@ def test_bitmap_reads_as_its_sorted_tuple(ids):
 @pytest.mark.parametrize("hospital_ids", [range(12), range(16), range(17), (5, 6, 900, 65535)])
 def test_each_proof_shows_only_its_own_nonce_at_its_own_index(hospital_ids):
     nonces = {key: b"%16d" % key for key in hospital_ids}
-    plan, _, invitations = plan_round(nonces)
+    plan, _, assignments = plan_round(nonces)
     for hospital_id in hospital_ids:
-        verify_boot_nonce(plan, hospital_id, nonces[hospital_id], invitations[hospital_id].nonce_proof)
+        verify_boot_nonce(plan, hospital_id, nonces[hospital_id], assignments[hospital_id].nonce_proof)
         for other_id in set(hospital_ids) - {hospital_id}:
             with pytest.raises(ProtocolError, match="boot nonce"):
-                verify_boot_nonce(plan, hospital_id, nonces[other_id], invitations[other_id].nonce_proof)
+                verify_boot_nonce(plan, hospital_id, nonces[other_id], assignments[other_id].nonce_proof)
 
 
 def test_two_running_copies_cannot_have_leaves_at_two_depths():
@@ -79,8 +79,8 @@ def test_one_of_two_running_copies_accepts_a_plan():
         script.delay_messages(Open)
         script.run_until(lambda script=script: script.leader.rounds)
         messages += script.get_in_transit(0, Open)
-    for invitation in (messages[1].invitation, messages[0].invitation):
-        second.hospitals[0].handle_message(0, replace(messages[0], invitation=invitation))
+    for assignment in (messages[1].assignment, messages[0].assignment):
+        second.hospitals[0].handle_message(0, replace(messages[0], assignment=assignment))
         [decline] = [effect.message for effect in second.hospitals[0].poll() if is_sent(effect, Decline)]
         assert "boot nonce" in decline.reason
     first.hospitals[0].handle_message(0, messages[0])
@@ -94,7 +94,7 @@ def is_sent(effect, message_type):
 def test_plan_and_manifests_of_1000_hospitals_take_under_6_megabytes():
     holder_ids, hospital_ids = tuple(range(64)), tuple(range(1000))
     skips = {key: tuple((key + step) % 64 for step in range(1, 6)) for key in hospital_ids}
-    plan, _, invitations = plan_round(
+    plan, _, assignments = plan_round(
         dict.fromkeys(hospital_ids, bytes(16)), holder_ids=holder_ids, skip_limit=8, skips=skips
     )
     scheme = build_scheme(plan.layout, plan.task, plan.policy)
@@ -104,7 +104,7 @@ def test_plan_and_manifests_of_1000_hospitals_take_under_6_megabytes():
         for count in [len(scheme.get_recipient_ids(key, skips[key]))]
     ]
     messages = [
-        *(Open(plan, item) for item in invitations.values()),
+        *(Open(plan, item) for item in assignments.values()),
         *split_manifests(1, manifests, scheme, holder_ids).values(),
     ]
     assert sum(len(msgspec.msgpack.encode(message)) for message in messages) < 6e6

@@ -145,9 +145,9 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     script = Script()
     slow_down_uploads(script, 3.0)
     script.run_until(lambda: script.state.saved_round_count == 20)
-    previous, memory = script.leader.scheduler, script.leader.export_memory(script.now)
+    previous, memory = script.leader.scheduler, script.leader.export_scheduler_state(script.now)
     script.replace_leader()
-    script.leader.import_memory(memory, 0.5, script.now)
+    script.leader.import_scheduler_state(memory, 0.5, script.now)
 
     scheduler = script.leader.scheduler
     assert scheduler.availability.get_upload_times()[0] == pytest.approx(3.0, abs=0.3)
@@ -156,7 +156,7 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     script.run_until(lambda: script.state.saved_round_count == 25)
     for malformed in (b"", memory[:-3], memory.replace(b"format_version\x01", b"format_version\x02")):
         with pytest.raises(PadsumError):
-            script.leader.import_memory(malformed, 0.0, script.now)
+            script.leader.import_scheduler_state(malformed, 0.0, script.now)
 
 
 def test_no_round_is_planned_on_updates_that_expire_with_the_next_version(monkeypatch):

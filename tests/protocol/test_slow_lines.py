@@ -91,7 +91,7 @@ def test_plan_timeout_follows_most_uploads_the_interval_and_key_lifetime(
     availability.set_states(ALL_IDS, HospitalState.READY, 0.0)
     timing = Timing(RoundSettings(interval_s=interval_s), availability)
     if upload_s is not None:
-        timing.record_open(ALL_IDS, 1_500_000, awaits_all=False)
+        timing.record_open(ALL_IDS, 1_500_000, requires_full_participation=False)
         timing.record_upload(0, 1_500_000, 600.0)
         for hospital_id in ALL_IDS[1:]:
             timing.record_upload(hospital_id, 1_500_000, upload_s)

@@ -27,7 +27,7 @@ from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, TermSta
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.transfer import copy_log
 from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import append_entries, invert_bytes
@@ -346,7 +346,7 @@ async def test_queries_without_a_leader_show_exactly_the_confirmed_rounds(cluste
             (cluster.get_directory(0) / "commit").unlink()
             async with RoundStore(cluster.get_directory(0)) as store:
                 await store.truncate_log(last_entry.index - 1)
-                await store.append_records([Record(last_entry, Ballot(1, 99), last_entry.index - 1)], {})
+                await store.append_records([LogRecord(last_entry, Ballot(1, 99), last_entry.index - 1)], {})
         cluster.start(0)
         replica = cluster.replicas[0]
         service = OperatorService(cluster.configs[0], replica, ModelStore(replica), lambda: None)
@@ -466,7 +466,9 @@ async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_pa
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/restore-omits-checkpoints-before-a-prune.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-omits-checkpoints-before-a-prune.md"
+)
 async def test_restore_keeps_the_last_intact_model_from_before_a_prune(cluster, tmp_path):
     operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
     await cluster.save_rounds(2, has_checkpoint=True)

@@ -59,12 +59,12 @@ async def test_handover_waits_for_the_active_round_and_carries_the_memory(cluste
     request = asyncio.create_task(leader.handle_operator_request(HandOverLeadership(successor_id)))
     await wait_until_async(lambda: leadership.is_handing_over, "the handover began")
     assert (await cluster.save_rounds(2))[0] == leader_id
-    with leader.memory.attach_leader(Mock(export_memory=lambda _: b"the latest stock")):
+    with leader.memory.attach_leader(Mock(export_scheduler_state=lambda _: b"the latest stock")):
         leadership.has_active_rounds = False
         assert await request == successor_id
 
     with cluster.replicas[successor_id].memory.attach_leader(successor := Mock()):
-        assert successor.import_memory.call_args.args[0] == b"the latest stock"
+        assert successor.import_scheduler_state.call_args.args[0] == b"the latest stock"
     await cluster.assert_no_loss()
     assert cluster.saved_entries[-1].term == leadership.term + 1
 

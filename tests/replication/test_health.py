@@ -5,11 +5,11 @@ import pytest
 from padsum.replication.disk import Disk
 from padsum.replication.health import FAULT_DELAY_S, FaultTracker, WriteTimer, find_fault
 from padsum.replication.machine.recovery import describe_disk_wait
-from padsum.replication.messages import Degradation, Health, LocalState, Report
+from padsum.replication.messages import Degradation, LocalState, ReplicaHealthReport, Report
 
 
 def build_health(write_s=0.004, max_write_s=None, client_count=40, **fields):
-    return Health(
+    return ReplicaHealthReport(
         write_latency_s=write_s, max_write_latency_s=max_write_s or write_s, client_count=client_count, **fields
     )
 

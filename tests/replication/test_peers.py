@@ -6,7 +6,7 @@ from padsum.config.nodes import load_coordinator_config
 from padsum.operations.provision import provision_federation
 from padsum.replication import peers
 from padsum.replication.environment import Environment
-from padsum.replication.messages import Health, Heartbeat, LocalState, ReplicaStatus, Report
+from padsum.replication.messages import Heartbeat, LocalState, ReplicaHealthReport, ReplicaStatus, Report
 
 
 @pytest.mark.parametrize(
@@ -44,7 +44,7 @@ def test_short_silence_is_a_failure_only_if_etcd_agrees_and_the_link_is_not_loss
     heartbeat = Heartbeat(report, 0, 0, ReplicaStatus(coordinator_id=1, state="leader"))
     peer_set.receive_heartbeat(1, heartbeat)
     # The stalls of another replica say nothing about this one.
-    stalled = ReplicaStatus(coordinator_id=2, state="joining", health=Health(stall_s=1.0))
+    stalled = ReplicaStatus(coordinator_id=2, state="joining", health=ReplicaHealthReport(stall_s=1.0))
     peer_set.receive_heartbeat(2, Heartbeat(Report(replica_id=2, incarnation=("", 0)), 0, 0, stalled))
     peer_set.by_id[1].round_trips.append((now, round_trip_s))
     peer_set.suspect_peer("1" if is_deposed else "2")

@@ -10,7 +10,7 @@ import pytest
 
 from padsum.replication import probing
 from padsum.replication.environment import Environment
-from padsum.replication.messages import Health
+from padsum.replication.messages import ReplicaHealthReport
 from padsum.replication.probing import REPEAT_INTERVAL_S, LinkProbe, ProbeTrigger
 
 SLOW_LEADER_RATES = (1.25e6, 1e7, 1e7)
@@ -101,11 +101,13 @@ class Links:
         return tuple(self._byte_counts[key, index] + other_rate * self._now() for index in (0, 1))
 
     def _get_health(self, key):
-        return [self._health.get((other, key), Health()) for other in range(len(self._rates)) if other != key]
+        return [
+            self._health.get((other, key), ReplicaHealthReport()) for other in range(len(self._rates)) if other != key
+        ]
 
     def _broadcast_health(self, key):
         probe = self.probes[key]
-        health = Health(
+        health = ReplicaHealthReport(
             probe_number=probe.number,
             measured_number=probe.measured_number,
             filler_bytes_per_s=probe.filler_bytes_per_s,

@@ -11,7 +11,7 @@ from padsum.protocol.log import JobChanged, TermStarted, VotersChanged, create_e
 from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
 from padsum.replication import segments, transfer
 from padsum.replication.errors import DamagedLogError, FormatVersionError, ReplicationError
-from padsum.replication.records import Ballot, Record
+from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.segments import Versioned, encode_frame
 from padsum.replication.transfer import copy_log, read_batch
 from padsum.storage import sync_directory
@@ -24,7 +24,7 @@ SIGNER = Signer(generate_signing_key())
 
 def build_record(state, term=1, body=None):
     entry = create_entry(state, body or TermStarted(), term, 0, 0.0, SIGNER)
-    return Record(entry, Ballot(1, term, entry.index), state.index)
+    return LogRecord(entry, Ballot(1, term, entry.index), state.index)
 
 
 async def append_entries(store, count, term=1):

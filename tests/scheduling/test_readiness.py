@@ -108,22 +108,22 @@ def test_statistic_round_waits_a_bounded_time_for_every_connected_hospital(slow_
     federation = Federation([0.2] * 37 + [slow_training_s] * 3, mark_down(3, 0, np.inf))
     federation.run_until(3)
     round_count = len(federation.rounds)
-    federation.run_until(np.inf, round_count + 1, awaits_all=True)
+    federation.run_until(np.inf, round_count + 1, requires_full_participation=True)
 
     assert federation.get_sizes()[-1] == expected_size
     assert federation.now <= 3 + min(slow_training_s, 25) + 1
 
 
 def test_uninvited_hospitals_hold_and_are_not_awaited():
-    layout = create_scheduler().plan_next_round(0, SIZER, SIZER, excluded_ids=[0], uninvited_ids=range(1, 20)).layout
+    layout = create_scheduler().plan_next_round(0, SIZER, SIZER, excluded_ids=[0], holder_only_ids=range(1, 20)).layout
 
     assert (layout.holder_ids, layout.contributor_ids) == (tuple(range(1, 40)), tuple(range(20, 40)))
 
 
 def test_statistic_round_waits_for_the_key_of_a_hospital_with_slow_links():
-    def plan_contributors(now, awaits_all):
+    def plan_contributors(now, requires_full_participation):
         report_stock(scheduler, 1e4 * now, now, factors=[0.1] + [1.0] * 39)
-        decision = scheduler.plan_next_round(now, SIZER, SIZER, awaits_all=awaits_all)
+        decision = scheduler.plan_next_round(now, SIZER, SIZER, requires_full_participation=requires_full_participation)
         return 0 if isinstance(decision, Wait) else len(decision.layout.contributor_ids)
 
     scheduler = create_scheduler(stock_bytes=0)

@@ -68,7 +68,7 @@ class Checker:
         # When each round was first published, and when each hospital process sent its first Hello to each process.
         self._saved_times, self._hello_times = {}, {}
         # By hospital process with only unconfirmed Hello messages: the last round saved before the first of them.
-        self._min_welcome_round_ids = {}
+        self._min_acceptance_round_ids = {}
 
     def require(self, condition, promise, detail):
         if not condition:
@@ -125,9 +125,9 @@ class Checker:
             self._hello_times.setdefault((sender, recipient, message["term"]), self._timeline.now)
         match message["type"]:
             case "Hello" if message["is_confirmed"]:
-                self._min_welcome_round_ids[sender] = 0
+                self._min_acceptance_round_ids[sender] = 0
             case "Hello":
-                self._min_welcome_round_ids.setdefault(sender, max(self.saved_rounds, default=0))
+                self._min_acceptance_round_ids.setdefault(sender, max(self.saved_rounds, default=0))
             case "Beacon":
                 self._beacons[sender] = message
             case "Open":
@@ -147,16 +147,16 @@ class Checker:
             case "Publish":
                 self._end_rounds(sender, message["entry"]["body"]["round_id"])
                 self._check_saved_round(message["entry"])
-            case "Welcome":
+            case "SessionAccepted":
                 self._check_fence(recipient, message["version"]["round_id"])
-                self._check_welcome(sender, recipient, message)
+                self._check_acceptance(sender, recipient, message)
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
 
     def forget_saved_rounds(self):
         """Release the rounds so far from P3, after a loss of disks beyond what it promises to survive."""
         self.forgotten_round_count += len(self.saved_rounds)
-        for records in (self.saved_rounds, self.aggregates, self._saved_terms, self._min_welcome_round_ids):
+        for records in (self.saved_rounds, self.aggregates, self._saved_terms, self._min_acceptance_round_ids):
             records.clear()
 
     def check_final_model(self, steps):
@@ -295,13 +295,16 @@ class Checker:
 
     def _check_fence(self, recipient, round_id):
         """A restarted hospital's disk may be old, so it may accept any version. No commit in flight is exempt here."""
-        saved_id = self._min_welcome_round_ids.get(recipient, 0)
+        saved_id = self._min_acceptance_round_ids.get(recipient, 0)
         detail = f"{recipient.machine.name} is offered round_id={round_id} for a Hello after round_id={saved_id}"
         self.require(round_id >= saved_id, "P4", detail)
 
-    def _check_welcome(self, sender, recipient, welcome):
-        """A relayed Welcome may have been written at any time since the Hello."""
-        term, ended_id = self._beacons[sender]["term"], max(welcome["ended_round_id"], welcome["version"]["round_id"])
+    def _check_acceptance(self, sender, recipient, acceptance):
+        """A relayed SessionAccepted may have been written at any time since the Hello."""
+        term, ended_id = (
+            self._beacons[sender]["term"],
+            max(acceptance["ended_round_id"], acceptance["version"]["round_id"]),
+        )
         self._end_rounds(sender, ended_id)
         if self._is_leader(sender):
             written_at, ended_id = self._timeline.now, self._ended_round_ids[term]
@@ -319,11 +322,11 @@ class Checker:
             ),
             default=0,
         )
-        is_complete = welcome["version"]["round_id"] >= saved_id
+        is_complete = acceptance["version"]["round_id"] >= saved_id
         self.require(is_complete, "P3", f"the leader of term={term} lacks the saved round_id={saved_id}")
-        body = (welcome["version_entry"] or {}).get("body")
+        body = (acceptance["version_entry"] or {}).get("body")
         if body and body["type"] == "RoundSaved" and body["round_id"] not in self.saved_rounds:
-            self._check_saved_round(welcome["version_entry"])
+            self._check_saved_round(acceptance["version_entry"])
 
     def _check_saved_round(self, entry):
         body, round_id = entry["body"], entry["body"]["round_id"]

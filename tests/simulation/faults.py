@@ -349,7 +349,7 @@ class Faults:
         """Commit the current model again, as an operator's update of the job does."""
 
         async def change_job(machine, term):
-            async with term.hold_rounds():
+            async with term.quiesce_rounds():
                 model = term.leader.history.model
                 await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
 

@@ -162,7 +162,7 @@ class CoordinatorMachine(Machine):
     def replica_machine(self):
         return self.coordinator.replica._machine
 
-    def hold_rounds(self):
+    def quiesce_rounds(self):
         """Let this term open no round until the returned function is called."""
         leadership = self.term._leadership
         leadership.is_handing_over = True

@@ -114,7 +114,7 @@ class OldDisks:
     def change_job(self):
         async def commit_change(term):
             with contextlib.suppress(ReplicationError):
-                async with term.hold_rounds():
+                async with term.quiesce_rounds():
                     model = term.leader.history.model
                     await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
 

@@ -17,7 +17,8 @@ PAUSE_S = 12.0
 
 
 def run_sequence(monkeypatch, restart_files=None):
-    """Return the round in flight, and the round IDs in the deposed leader's later Welcome messages to hospital 0.
+    """Return the round in flight, and the round IDs in the deposed leader's later SessionAccepted messages to hospital
+    0.
 
     `restart_files(files)` returns the disk on which that hospital restarts. With None, it keeps running.
     """
@@ -36,8 +37,8 @@ def run_sequence(monkeypatch, restart_files=None):
                 round_ids.append(bodies[0].round_id)
                 await asyncio.sleep(2 * PAUSE_S)
 
-        def record_welcome(sender, recipient, message):
-            if message["type"] == "Welcome" and (sender.machine, recipient.machine) == (leader, hospital):
+        def record_acceptance(sender, recipient, message):
+            if message["type"] == "SessionAccepted" and (sender.machine, recipient.machine) == (leader, hospital):
                 offered_ids.append(message["version"]["round_id"])
             observe_message(sender, recipient, message)
 
@@ -53,9 +54,9 @@ def run_sequence(monkeypatch, restart_files=None):
         run_until(simulation, lambda: checker.shown_round_ids[hospital.name] >= round_ids[0], PAUSE_S)
         # The successor saves no further round, so the deposed leader lacks only the round in flight.
         [successor] = [machine for machine in followers if machine.term]
-        release_rounds = successor.hold_rounds()
+        release_rounds = successor.quiesce_rounds()
         assert max(checker.saved_rounds) == round_ids[0]
-        monkeypatch.setattr(checker, "observe_message", record_welcome)
+        monkeypatch.setattr(checker, "observe_message", record_acceptance)
         simulation.network.add_partition([hospital], followers)
         if restart_files is not None:
             hospital.stop()

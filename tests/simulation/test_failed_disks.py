@@ -164,7 +164,7 @@ def test_others_start_the_generation_if_a_read_of_its_proposer_hangs(monkeypatch
 
     def run_faults(simulation):
         leader, *_ = machines = run_until_healthy(simulation)
-        leader.hold_rounds()
+        leader.quiesce_rounds()
         simulation.timeline.run_until(simulation.timeline.now + 10)
         monkeypatch.setattr(RoundReplica, "_collect_evidence", hang_first_read)
         saved_count = len(simulation.checker.saved_rounds)

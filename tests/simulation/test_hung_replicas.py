@@ -140,7 +140,7 @@ def test_lagging_follower_that_cannot_dial_the_leader_copies_from_the_other(simu
         leader, lagging, _ = run_until_healthy(simulation)
         block_dials(leader, lagging)
         # A longer copy would come from the other follower in any case.
-        resume_rounds = leader.hold_rounds()
+        resume_rounds = leader.quiesce_rounds()
         commit_roster(simulation, leader)
         block_dials(lagging, leader)
         index = leader.coordinator.replica.state.index

@@ -96,7 +96,7 @@ def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
         leader, *_ = run_until_healthy(simulation)
-        resume_rounds = leader.hold_rounds()
+        resume_rounds = leader.quiesce_rounds()
         disks.wait(5)
         backup = disks.back_up_log()
         if change == "closed round":
@@ -134,7 +134,7 @@ def test_roster_change_on_a_restored_log_needs_no_recovery(has_later_rounds):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
         (leader, *_), newcomer = run_until_healthy(simulation), simulation.hospitals[0]
-        resume_rounds = leader.hold_rounds()
+        resume_rounds = leader.quiesce_rounds()
         disks.wait(5)
         backup = disks.back_up_log()
         newcomer.stop()
@@ -263,7 +263,7 @@ def test_last_job_change_stays_although_its_only_disk_has_crashed_at_once(is_wit
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
         leader, crashed, _ = run_until_healthy(simulation)
-        leader.hold_rounds()
+        leader.quiesce_rounds()
         disks.wait(10)
         backup = disks.back_up_log()
         if is_witnessed:

@@ -14,7 +14,7 @@ def change_job(simulation, leader, inject_fault):
 
     async def commit_change():
         try:
-            async with term.hold_rounds():
+            async with term.quiesce_rounds():
                 inject_fault()
                 model = term.leader.history.model
                 outcomes.append(await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model))

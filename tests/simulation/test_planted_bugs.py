@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import force_setattr, replace
 
 from padsum.masking.pad import Pad
-from padsum.protocol.messages import Welcome
+from padsum.protocol.messages import SessionAccepted
 from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
@@ -64,14 +64,14 @@ def subtract_a_pad_twice(initialize, self, *arguments):
     self._coder.compute_response = lambda key, ids, pads, share: compute_response(key, ids, pads + pads[:1], share)
 
 
-def offer_the_checkpoint(build_welcome, sessions, hospital_id, state, *arguments):
-    messages = build_welcome(sessions, hospital_id, state, *arguments)
-    return [replace(item, version=state.checkpoint) if isinstance(item, Welcome) else item for item in messages]
+def offer_the_checkpoint(build_acceptance, sessions, hospital_id, state, *arguments):
+    messages = build_acceptance(sessions, hospital_id, state, *arguments)
+    return [replace(item, version=state.checkpoint) if isinstance(item, SessionAccepted) else item for item in messages]
 
 
-def skip_confirmation(handle_welcome, self, welcome):
-    self.is_confirmed = self.is_confirmed or welcome.version != self.durable.version
-    return handle_welcome(self, welcome)
+def skip_confirmation(handle_acceptance, self, acceptance):
+    self.is_confirmed = self.is_confirmed or acceptance.version != self.durable.version
+    return handle_acceptance(self, acceptance)
 
 
 def skip_the_fence(handle_hello, self, hospital_id, hello, now):
@@ -123,11 +123,11 @@ BUGS = {
     "forced_recovery_skips_only_known_ids": Bug(
         "P4", ("forced_recovery",), REPLICA_BUGS["forced_recovery_skips_only_known_ids"]
     ),
-    "welcome_without_the_rounds_of_this_term": Bug(
-        "P3", ("hospital_crash",), {"protocol.leader.machine.build_welcome": offer_the_checkpoint}
+    "acceptance_without_the_rounds_of_this_term": Bug(
+        "P3", ("hospital_crash",), {"protocol.leader.machine.build_acceptance": offer_the_checkpoint}
     ),
     "version_shown_after_a_restart": Bug(
-        "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_welcome": skip_confirmation}
+        "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_acceptance": skip_confirmation}
     ),
     "version_confirmed_without_a_fence": Bug("P4", ("deposed_leader",), {f"{LEADER}.handle_hello": skip_the_fence}),
     "overflow_of_the_narrow_field_is_saved": Bug(

@@ -154,7 +154,7 @@ def test_roster_change_on_one_absent_and_one_old_disk_is_awaited():
         timeline = simulation.timeline
         first, second, stale = run_until_healthy(simulation)
         leader = first.term.leader
-        first.hold_rounds()
+        first.quiesce_rounds()
         run_until(simulation, lambda: leader.is_idle)
         timeline.run_until(timeline.now + 1)
         old_files = dict(second.disk.files)

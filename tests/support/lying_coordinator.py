@@ -15,7 +15,7 @@ from padsum.masking.layout import Layout, build_scheme
 from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 from padsum.protocol import messages, round_messages
-from padsum.protocol.invitations import create_planned_round
+from padsum.protocol.assignments import create_planned_round
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
 from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
@@ -46,7 +46,7 @@ class LyingCoordinator:
         self.received = defaultdict(list)
         self.signer = config.load_signer()
         self._connections = {}
-        self.invitations = {}
+        self.assignments = {}
         self._plans = {}
         self._confirmed_lists = {}
         self._transcript = []
@@ -84,7 +84,7 @@ class LyingCoordinator:
         else:
             layout = Layout(scheme, ids, ids, spare_count=4)
         layout = replace(layout, **layout_changes)
-        plan, _, self.invitations = create_planned_round(
+        plan, _, self.assignments = create_planned_round(
             round_id=self.round_id,
             term=TERM,
             roster_version=self.config.roster.version,
@@ -100,9 +100,9 @@ class LyingCoordinator:
         return plan
 
     def send_plan(self, hospital_ids, plan):
-        """Each hospital gets its invitation to the last created plan."""
+        """Each hospital gets its assignment to the last created plan."""
         for key in hospital_ids:
-            self.send([key], round_messages.Open(plan, self.invitations[key]))
+            self.send([key], round_messages.Open(plan, self.assignments[key]))
 
     async def collect_manifests(self, plan, hospital_ids=None):
         """Show `plan` to `hospital_ids`, and return their manifests."""
@@ -160,11 +160,11 @@ class LyingCoordinator:
         """Move every hospital to `model`, as the version of the current round."""
         self.model = model
         self.version = ModelVersion(self.round_id, self.version.entry_index + 2, model.digest)
-        self.send_welcome(self.hospital_ids, self.version, model)
+        self.send_acceptance(self.hospital_ids, self.version, model)
 
-    def send_welcome(self, hospital_ids, version, model):
-        self.send(hospital_ids, messages.Snapshot(model.serialize()))
-        welcome = messages.Welcome(
+    def send_acceptance(self, hospital_ids, version, model):
+        self.send(hospital_ids, messages.ModelSnapshot(model.serialize()))
+        acceptance = messages.SessionAccepted(
             version=version,
             version_entry=None,
             signed_roster=None,
@@ -175,7 +175,7 @@ class LyingCoordinator:
             report_interval_s=5.0,
             stock_lifetime_s=30.0,
         )
-        self.send(hospital_ids, welcome)
+        self.send(hospital_ids, acceptance)
 
     def build_view(self, first_round_id):
         """Return every upload and response since `first_round_id` as a View, and the lists that had a response.
@@ -209,7 +209,7 @@ class LyingCoordinator:
             message = messages.decode_hospital_message(await connection.receive())
             if isinstance(message, messages.Hello):
                 self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
-                self.send_welcome([hospital_id], self.version, self.model)
+                self.send_acceptance([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = replace(
                     message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf, weight=1.0, ledger=None

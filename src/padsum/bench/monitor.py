@@ -10,7 +10,7 @@ from padsum.errors import PadsumError
 from padsum.operations.client import OperatorClient
 
 
-class Snapshot(NamedTuple):
+class ClusterSnapshot(NamedTuple):
     fields: dict[str, Any]
     summary: str
     leader_name: str | None = None
@@ -18,14 +18,14 @@ class Snapshot(NamedTuple):
     is_job_finished: bool = False
 
 
-async def fetch_snapshot(client: OperatorClient) -> Snapshot:
+async def fetch_snapshot(client: OperatorClient) -> ClusterSnapshot:
     """A cluster that does not answer is an expected result here, so that error becomes the snapshot."""
     try:
         status = await client.get_status()
     except PadsumError as error:
-        return Snapshot({"error": str(error)}, str(error))
+        return ClusterSnapshot({"error": str(error)}, str(error))
     replication = status.replication
-    return Snapshot(
+    return ClusterSnapshot(
         _compact_status(status),
         f"{status.saved_round_count} rounds saved, {status.abandoned_round_count} abandoned; {status.waiting_for}",
         format_node_name("coordinator", replication.coordinator_id) if status.is_leader else None,

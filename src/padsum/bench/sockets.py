@@ -1,7 +1,7 @@
 """Finds the process at the other end of a loopback connection, through Linux's sock_diag(7) interface.
 
 One query takes about 0.05 ms. Reading /proc/net/tcp, as psutil does, takes 100 ms on a machine with 14,000 sockets
-(journal/fault-injection.md).
+(journal/decisions/fault-injection.md).
 """
 
 import contextlib

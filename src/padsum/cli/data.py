@@ -99,7 +99,7 @@ def import_data(
         bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
     ] = False,
     # Lets models on pixels train. Off because it stores size^2 bytes per image, and decodes cached images again;
-    # turn it on for such a model (journal/data-import.md).
+    # turn it on for such a model (journal/decisions/data-import.md).
     keep_images: Annotated[
         bool, typer.Option("--keep-images", help="Store resized images, for models on pixels.")
     ] = False,

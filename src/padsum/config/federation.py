@@ -169,7 +169,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         )
 
     def get_learning_settings(self, hospital: HospitalSpec) -> LearningSettings:
-        """Paced rounds leave time to hide how long a hospital trains (journal/training-time.md)."""
+        """Paced rounds leave time to hide how long a hospital trains (journal/decisions/training-time.md)."""
         learning = hospital.learning or self.learning
         if learning.min_training_s is not None or not self.rounds.interval_s:
             return learning

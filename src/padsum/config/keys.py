@@ -38,15 +38,16 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     rate_bytes_per_s: Annotated[float, Meta(gt=0, le=1e10)] = 10_000.0
     lifetime_s: Duration = 900.0
     # Above 0, the first rounds need not wait for key. It is 0 because that stock overstates what the links sustain;
-    # raise it for a short trial (journal/key-pools.md).
+    # raise it for a short trial (journal/decisions/key-pools.md).
     initial_age_s: Annotated[float, Meta(ge=0, le=365 * 86400)] = 0.0
     # Imitates a device without padsum's extensions: 1,024-bit keys, 128 keys per request, a pool per direction. It is
-    # off because it is slower; turn it on to rehearse a deployment on such devices (journal/standard-only-devices.md).
+    # off because it is slower; turn it on to rehearse a deployment on such devices
+    # (journal/decisions/standard-only-devices.md).
     standard_only: bool = False
     # Only the links with an end whose hospital ID is below `hub_count` exist. None: all links.
     hub_count: HubCount | None = None
     # None: "lower_id". `padsum init` sets "higher_id" with `hub_count`, so that a hospital outside the hubs needs one
-    # key server instead of all (journal/key-server-sharding.md).
+    # key server instead of all (journal/decisions/key-server-sharding.md).
     shard_by: ShardEnd | None = None
 
     @property

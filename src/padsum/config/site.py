@@ -30,7 +30,8 @@ class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     version: int = FORMAT_VERSION
     # True gives the administrator the last word on each job. It is off because the site's limits already bound every
-    # job, and each job would wait for a person; turn it on if a board must review studies (journal/site-control.md).
+    # job, and each job would wait for a person; turn it on if a board must review studies
+    # (journal/decisions/site-control.md).
     require_approval: bool = False
     proxy: str | None = None
     no_proxy: str | None = None

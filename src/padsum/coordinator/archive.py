@@ -6,7 +6,7 @@ from pathlib import Path
 
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import LogReader, bisect_saved_rounds, iterate_entries_backwards
-from padsum.coordinator.models import ModelLoader, find_remaining_model, load_checkpoint, replay_entries
+from padsum.coordinator.models import ModelLoader, find_recoverable_model, load_checkpoint, replay_entries
 from padsum.coordinator.requests import JobInfo, NoJobError, PrunedError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
@@ -86,12 +86,12 @@ class Archive:
         try:
             return await self._rebuild_model(job.checkpoint_index, job.version_index)
         except BlobUnavailableError:
-            if (model := await self.find_remaining_model(job)) is None or model.digest != job.version_digest:
+            if (model := await self.find_recoverable_model(job)) is None or model.digest != job.version_digest:
                 raise
             return model.serialize()
 
-    async def find_remaining_model(self, job: JobInfo) -> Model | None:
-        return await find_remaining_model(self._log, self._load_model, job.version_index)
+    async def find_recoverable_model(self, job: JobInfo) -> Model | None:
+        return await find_recoverable_model(self._log, self._load_model, job.version_index)
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress

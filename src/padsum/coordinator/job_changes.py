@@ -20,7 +20,7 @@ async def replace_discarded_job(
     if not _is_job_reissued(state) or models.accepted_loss.discarded_digest != state.version.digest:
         return
     await asyncio.sleep(MISSING_BLOB_DELAY_S)
-    if await models.find_remaining_model() is None:
+    if await models.find_recoverable_model() is None:
         model = await create_placeholder_model(archive)
         await leadership.commit(JobChanged("stopped", model.digest, is_new_job=True), [model.serialize()])
 
@@ -56,7 +56,7 @@ def _is_job_reissued(state: LogState) -> bool:
 
 async def _find_accepted_model(state: LogState, models: ModelStore) -> Model | None:
     """A blob that has become available since the operator's request makes the loss smaller than `accepted_loss`."""
-    model, loss = await models.find_remaining_model(), models.accepted_loss
+    model, loss = await models.find_recoverable_model(), models.accepted_loss
     is_accepted = model is not None and (
         model.digest in (state.version.digest, loss.remaining_digest)
         or loss.discarded_digest == state.version.digest

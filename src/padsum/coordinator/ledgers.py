@@ -38,7 +38,7 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
     Jobs that have started since the last recovery have lost nothing.
     """
     is_earlier_format = progress.format_version < FORMAT_VERSION
-    is_job_included = is_earlier_format or (not leader.rounds and _is_job_unsettled(leader.state, progress))
+    is_job_included = is_earlier_format or (not leader.rounds and _needs_cost_reconciliation(leader.state, progress))
     complete_ids = _select_complete_jobs(leader.state, progress)
     reports: dict[str, list[Mapping[str, float]]] = defaultdict(list)
     for summary in collect_summaries(leader).values():
@@ -53,7 +53,7 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
     if not costs_by_job:
         return progress
     settled = progress.charge_unsaved_rounds(leader.state.job_closed_round_count)
-    raised = settled.raise_costs(costs_by_job)
+    raised = settled.merge_costs(costs_by_job)
     return progress if raised == settled else raised
 
 
@@ -81,11 +81,11 @@ def is_recovery_recent(state: LogState) -> bool:
 def awaits_lost_costs(leader: Leader) -> bool:
     """Return whether the next round must wait for a commit of costs, whose reports would be ignored after it."""
     model = leader.history.model if leader.history is not None else None
-    is_unsettled = isinstance(model, GlobalModel) and _is_job_unsettled(leader.state, model.progress)
-    return is_unsettled and find_raised_model(leader) is not None
+    is_unsettled = isinstance(model, GlobalModel) and _needs_cost_reconciliation(leader.state, model.progress)
+    return is_unsettled and build_reconciled_model(leader) is not None
 
 
-def find_raised_model(leader: Leader) -> GlobalModel | None:
+def build_reconciled_model(leader: Leader) -> GlobalModel | None:
     """Return the current model with the lost costs that it lacks, if there are any."""
     model = leader.history.model if leader.history is not None else None
     if not isinstance(model, GlobalModel) or model.progress.format_version < FORMAT_VERSION:
@@ -100,7 +100,7 @@ async def wait_for_summaries(leader: Leader, progress: JobProgress, min_particip
     One of them may have lost its ledger. A later report could not be told from the costs of the new rounds.
     """
     required_count = len(leader.sessions.member_ids) - min_participants + 2
-    needs_summaries = progress.job.privacy.enabled and _is_job_unsettled(leader.state, progress)
+    needs_summaries = progress.job.privacy.enabled and _needs_cost_reconciliation(leader.state, progress)
     if required_count <= min_participants or not needs_summaries:
         return
     deadline = get_monotonic_time() + REPORT_TIMEOUT_S
@@ -129,7 +129,7 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
 
 def check_remaining_budget(state: LogState, progress: JobProgress) -> None:
     """Raise JobStateError if the rounds that a recovery has lost leave the job's training under half of its weight."""
-    if not _is_job_unsettled(state, progress) or "train" not in progress.lost_costs.get(progress.job_id, {}):
+    if not _needs_cost_reconciliation(state, progress) or "train" not in progress.lost_costs.get(progress.job_id, {}):
         return
     # An extended job may have had a low weight before. Lost rounds list no hospital.
     bounds = progress.participation.get("train")
@@ -148,7 +148,7 @@ def check_remaining_budget(state: LogState, progress: JobProgress) -> None:
         )
 
 
-def _is_job_unsettled(state: LogState, progress: JobProgress) -> bool:
+def _needs_cost_reconciliation(state: LogState, progress: JobProgress) -> bool:
     """Return whether no round has followed a forced recovery, but those of releases that committed no lost costs."""
     has_only_earlier_rounds = progress.round_count > 0 and progress.abandoned_round_count is None
     return is_recovery_recent(state) or (bool(state.forced_recovery_term) and has_only_earlier_rounds)

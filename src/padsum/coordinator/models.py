@@ -52,8 +52,8 @@ class ModelStore:
             self.put_history(history, state.checkpoint.entry_index)
             return await self._replay_entries(history, state)
 
-    async def find_remaining_model(self) -> Model | None:
-        return await find_remaining_model(self._replica, self.load_model)
+    async def find_recoverable_model(self) -> Model | None:
+        return await find_recoverable_model(self._replica, self.load_model)
 
     async def is_later_model(self, digest: bytes, earlier_digest: bytes | None) -> bool:
         """Return whether the last job has logged `digest` after `earlier_digest`, since its last completed recovery."""
@@ -106,7 +106,9 @@ async def replay_entries(
     return history
 
 
-async def find_remaining_model(log: LogReader, load_model: ModelLoader, last_index: int | None = None) -> Model | None:
+async def find_recoverable_model(
+    log: LogReader, load_model: ModelLoader, last_index: int | None = None
+) -> Model | None:
     """Return the last model that the available blobs give, of the job at `last_index` or else of the latest one."""
     last_index = last_index or log.state.index
     async for entry in iterate_entries_backwards(log, max(log.state.pruned_index, 1), last_index):

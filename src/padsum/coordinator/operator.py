@@ -12,7 +12,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import ledgers, maintenance_requests, requests
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import ModelStore, find_remaining_model
+from padsum.coordinator.models import ModelStore, find_recoverable_model
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
@@ -189,7 +189,7 @@ class OperatorService:
     async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
         if isinstance(request, requests.LeaderRequest):
             # Any log can take a roster, and a removal or revocation must not wait for the hospitals.
-            term = await self._confirm_term(allows_doubt=isinstance(request, requests.ChangeRoster))
+            term = await self._confirm_term(allows_unverified_log=isinstance(request, requests.ChangeRoster))
             return await self._handle_leader_request(term, request, is_awaited)
         match request:
             case requests.GetStatus(include_links):
@@ -234,7 +234,7 @@ class OperatorService:
         jobs = await self._remaining_archive.list_jobs()
         summary = await self._replica.summarize_log(jobs)
         with contextlib.suppress(PadsumError):
-            model = await find_remaining_model(self._replica.remaining_log, self._models.load_model)
+            model = await find_recoverable_model(self._replica.remaining_log, self._models.load_model)
             if jobs and model is None:
                 return replace(summary, has_model=False)
             summary = replace(summary, remaining_digest=None if model is None else model.digest)
@@ -248,15 +248,15 @@ class OperatorService:
                 return replace(summary, earlier_round_count=earlier_round_count)
         return summary
 
-    async def _confirm_term(self, allows_doubt: bool = False) -> LeaderTerm:
+    async def _confirm_term(self, allows_unverified_log: bool = False) -> LeaderTerm:
         """Neither a deposed leader nor one whose log is contradicted or in doubt may answer as if it were current."""
         if (term := self._get_term()) is not None:
             try:
                 with contextlib.suppress(LeadershipLostError):
                     await term.confirm()
                     await self._replica.get_round_leadership().require_no_conflict()
-                    if not allows_doubt and (doubt := self._replica.describe_doubt()):
-                        raise NotLeaderError(doubt)
+                    if not allows_unverified_log and (unverified_reason := self._replica.get_unverified_reason()):
+                        raise NotLeaderError(unverified_reason)
                     return term
             except StorageUnavailableError as error:
                 raise NotLeaderError(str(error)) from None
@@ -305,7 +305,7 @@ class OperatorService:
                     raise NotLeaderError(str(error)) from None
                 await self._replica.wait_for_exclusions({item.member_id for item in signed_roster.roster.coordinators})
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
-                async with term.hold_rounds():
+                async with term.quiesce_rounds():
                     if not is_awaited():
                         raise ReplicationError("the operator has given up while a round was active")
                     await self._change_job(term, request)
@@ -324,7 +324,7 @@ class OperatorService:
 
         if is_committed():
             return
-        async with term.hold_rounds():
+        async with term.quiesce_rounds():
             if is_committed():
                 return
             if term.leader.history is not None:

@@ -35,7 +35,7 @@ async def create_placeholder_model(archive: Archive) -> GlobalModel:
         return model
     costs = earlier.list_logged_costs()
     costs[earlier.job_id] = earlier.get_patient_costs(costs[earlier.job_id])
-    return model.replace_progress(model.progress.raise_costs(costs).raise_costs(earlier.lost_costs))
+    return model.replace_progress(model.progress.merge_costs(costs).merge_costs(earlier.lost_costs))
 
 
 async def find_latest_progress(

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
-from padsum.coordinator.leader_memory import LeaderMemory, ShareMemory
 from padsum.coordinator.lineage import build_lineage
-from padsum.coordinator.remaining_log import RemainingLog
+from padsum.coordinator.local_log import LocalLogReader
 from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
+from padsum.coordinator.scheduler_replication import ReplicateSchedulerState, SchedulerStateReplicator
 from padsum.coordinator.staleness import StalenessCheck
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
@@ -115,11 +115,11 @@ class RoundReplica(Replica[Entry, LogState]):
         super().__init__(config, RoundLogFormat(), observer, environment or Environment())
         self._signer = config.load_signer()
         self._witnessed_task_ids: dict[int, str] = {}
-        self.remaining_log = RemainingLog(self, self._store)
+        self.remaining_log = LocalLogReader(self, self._store)
         self._witnesses = Witnesses(config, self._store, self._is_unstored)
         self._staleness = StalenessCheck(self._witnesses)
         self.min_client_count = config.policy.min_participants
-        self.memory = LeaderMemory(self._peers)
+        self.memory = SchedulerStateReplicator(self._peers)
         # Why this coordinator cannot rebuild the current model.
         self.model_problem: str | None = None
         self._term: RoundLeadership | None = None
@@ -156,7 +156,9 @@ class RoundReplica(Replica[Entry, LogState]):
     async def serve_peer(
         self, connection: Connection, other_handlers: Mapping[type, Callable[[Any], Awaitable[object]]] | None = None
     ) -> None:
-        await super().serve_peer(connection, {**(other_handlers or {}), ShareMemory: self.memory.store_memory})
+        await super().serve_peer(
+            connection, {**(other_handlers or {}), ReplicateSchedulerState: self.memory.store_state}
+        )
 
     async def hand_over(self, successor_id: int | None, drain_timeout_s: float) -> int:
         """Let the active rounds end, pass the leadership on, and return the ID of the new leader."""
@@ -194,7 +196,7 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnesses.observe_entry(hospital_id, entry)
         self._witnessed_task_ids[hospital_id] = task_id
 
-    def describe_doubt(self) -> str | None:
+    def get_unverified_reason(self) -> str | None:
         """Return why this replica's log may be an old one although nothing contradicts it."""
         view = self._machine.view
         return self._staleness.describe_wait(view) if self._staleness.is_pending(view) else None
@@ -279,7 +281,7 @@ class RoundReplica(Replica[Entry, LogState]):
         return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
 
     def _get_conflict(self) -> str | None:
-        return self._get_veto() or self.describe_doubt() or self.model_problem
+        return self._get_veto() or self.get_unverified_reason() or self.model_problem
 
     def _get_veto(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
@@ -326,7 +328,7 @@ class RoundReplica(Replica[Entry, LogState]):
 
     async def release_blobs_if_full(self, checkpoint_index: int) -> None:
         """Replicas with space, or with a log in doubt, keep their copies until the prune is committed."""
-        if not (self._store.has_space or self.describe_doubt()):
+        if not (self._store.has_space or self.get_unverified_reason()):
             checkpoint = await self.get_log_position(checkpoint_index)
             await release_shared_blobs(self._store, self._peers, checkpoint, self._machine.view.majority)
 
@@ -359,7 +361,7 @@ class RoundReplica(Replica[Entry, LogState]):
         """Without a leader, or before enough hospitals have connected, no commit does that."""
         while True:
             await self._polled.wait_until(
-                lambda: self._is_running and (self.leader_id is None or self.describe_doubt())
+                lambda: self._is_running and (self.leader_id is None or self.get_unverified_reason())
             )
             await self._witnesses.find_unknown_entries()
             await asyncio.sleep(WITNESS_INTERVAL_S)
@@ -385,7 +387,7 @@ class RoundReplica(Replica[Entry, LogState]):
         term.is_handing_over = True
         await self._polled.wait_until(lambda: leadership.successor_id is None or not term.has_active_rounds)
         if leadership.successor_id is not None:
-            await self.memory.send_memory(leadership.successor_id)
+            await self.memory.send_state(leadership.successor_id)
             leadership.mark_drained()
         await self._polled.wait_until(lambda: leadership.successor_id is None)
         term.is_handing_over = False

@@ -22,8 +22,8 @@ logger = logging.getLogger(__name__)
 async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round_id: int) -> int:
     """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID."""
     await replica.get_round_leadership().confirm_term()
-    if doubt := replica.describe_doubt():
-        raise NotLeaderError(doubt)
+    if unverified_reason := replica.get_unverified_reason():
+        raise NotLeaderError(unverified_reason)
     # The costs of the latest job's rounds may be in models that the prune deletes.
     with contextlib.suppress(OSError, PadsumError):
         await archive.job_index.save_file(min_entry_count=1)
@@ -82,5 +82,5 @@ async def _select_archived_model(archive: Archive, job: JobInfo) -> bytes | None
         return await archive.rebuild_last_model(job)
     except BlobUnavailableError as error:
         logger.warning("cannot archive the last model of job %d: %s", job.number, error)
-        model = await archive.find_remaining_model(job)
+        model = await archive.find_recoverable_model(job)
         return None if model is None else model.serialize()

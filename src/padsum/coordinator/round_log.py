@@ -8,10 +8,10 @@ import msgspec
 from padsum.protocol import log
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.log import Entry, LogState
-from padsum.replication.records import Record
+from padsum.replication.records import LogRecord
 from padsum.replication.store import ReplicaStore
 
-decode_record = msgspec.msgpack.Decoder(Record[Entry]).decode
+decode_record = msgspec.msgpack.Decoder(LogRecord[Entry]).decode
 
 
 class RoundLogFormat:

@@ -6,14 +6,14 @@ from collections.abc import Callable, Iterable
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.lineage import build_milestone, get_recovery
+from padsum.coordinator.lineage import build_entry_summary, get_recovery
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, verify_entry
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import DamagedLogError
 from padsum.replication.machine.ordering import is_loss_accepted
 from padsum.replication.machine.recovery import Evidence
-from padsum.replication.messages import Milestone
+from padsum.replication.messages import EntrySummary
 from padsum.replication.records import LogPosition
 from padsum.replication.store import ReplicaStore
 
@@ -82,13 +82,13 @@ class Witnesses:
         """Return whether `quorum_size` hospitals have presented an entry from `since` on, and the log lacks none."""
         return not self._unknown and len(self._list_answered_ids(since)) >= self.quorum_size
 
-    def get_missing(self) -> Milestone | None:
+    def get_missing(self) -> EntrySummary | None:
         """Return the position of the last unknown entry, with the highest term, round ID and time of any."""
-        if not (items := [build_milestone(entry) for entry in self._unknown.values()]):
+        if not (items := [build_entry_summary(entry) for entry in self._unknown.values()]):
             return None
         position = max((item.position for item in items), key=lambda position: position.index)
         term, round_id = max(item.term for item in items), max(item.max_id for item in items)
-        return Milestone(position, term, round_id, max(item.wall_time for item in items))
+        return EntrySummary(position, term, round_id, max(item.wall_time for item in items))
 
     async def collect_evidence(self, since: float, wall_time: float) -> Evidence:
         conflict, start_time = describe_conflict(await self.find_unknown_entries()), math.inf
@@ -122,11 +122,11 @@ class Witnesses:
 
 def _is_accounted_for(state: LogState, entry: Entry) -> bool:
     """Return whether a recovery has accepted the loss of `entry`, which is not in the log."""
-    body, milestone = entry.body, build_milestone(entry)
-    if is_loss_accepted(get_recovery(state), milestone):
+    body, entry_summary = entry.body, build_entry_summary(entry)
+    if is_loss_accepted(get_recovery(state), entry_summary):
         return True
     # Logs of release 0.2 can hold unforced recoveries, which accounted for lists and for each other.
-    if milestone.max_id > state.last_round_id:
+    if entry_summary.max_id > state.last_round_id:
         return False
     if isinstance(body, LogRecovered) and not body.is_forced:
         return entry.term <= state.recovery_term
@@ -138,6 +138,6 @@ def describe_conflict(unknown_entries: Iterable[Entry]) -> str | None:
         return None
     return (
         f"a hospital holds the signed log entry {entry.index} ({type(entry.body).__name__}, round "
-        f"{build_milestone(entry).max_id}), which these coordinators lack; waiting for a coordinator or a restored "
+        f"{build_entry_summary(entry).max_id}), which these coordinators lack; waiting for a coordinator or a restored "
         "backup that has it; `padsum recover` continues without it, and loses those rounds"
     )

@@ -34,7 +34,7 @@ class EvaluationPoint(msgspec.Struct, frozen=True):
     label_texts: tuple[str, ...]
 
 
-class Snapshot(msgspec.Struct, frozen=True):
+class DashboardSnapshot(msgspec.Struct, frozen=True):
     """`evaluations` replaces those of `status.job`."""
 
     status: FederationStatus
@@ -52,17 +52,17 @@ class SnapshotSource:
         self._cache = CachedValue(self._build_snapshot)
         self._link_grid: tuple[object, LinkGrid] | None = None
 
-    async def get_snapshot(self) -> Snapshot:
+    async def get_snapshot(self) -> DashboardSnapshot:
         """Return the leader's snapshot, or this replica's own if no leader answers."""
         if (leader_id := self._replica.leader_id) is not None and leader_id in self._peers:
             with contextlib.suppress(PadsumError):
-                return await self._peers[leader_id].call(GetSnapshot(), Snapshot, LEADER_TIMEOUT_S)
+                return await self._peers[leader_id].call(GetSnapshot(), DashboardSnapshot, LEADER_TIMEOUT_S)
         return await self.get_local_snapshot(GetSnapshot())
 
-    async def get_local_snapshot(self, _: GetSnapshot) -> Snapshot:
+    async def get_local_snapshot(self, _: GetSnapshot) -> DashboardSnapshot:
         return await self._cache.get_value(SNAPSHOT_LIFETIME_S)
 
-    async def _build_snapshot(self) -> Snapshot:
+    async def _build_snapshot(self) -> DashboardSnapshot:
         status = await self._operators.get_status(include_links=False)
         if (links := self._operators.status_builder.links) is None:
             return build_snapshot(status, None)
@@ -72,14 +72,16 @@ class SnapshotSource:
         return build_snapshot(status, self._link_grid[1])
 
 
-def build_snapshot(status: FederationStatus, links: LinkGrid | None) -> Snapshot:
+def build_snapshot(status: FederationStatus, links: LinkGrid | None) -> DashboardSnapshot:
     evaluations: tuple[Evaluation, ...] = ()
     if (progress := status.job) is not None:
         # Counting from the end keeps the latest evaluation.
         evaluations = progress.evaluations[:: -(len(progress.evaluations) // MAX_EVALUATION_COUNT + 1)][::-1]
         status = msgspec.structs.replace(status, job=msgspec.structs.replace(progress, evaluations=()))
     available_ids = tuple(hospital.hospital_id for hospital in status.hospitals if hospital.is_available)
-    return Snapshot(status, status.job_state, available_ids, tuple(map(_describe_evaluation, evaluations)), links)
+    return DashboardSnapshot(
+        status, status.job_state, available_ids, tuple(map(_describe_evaluation, evaluations)), links
+    )
 
 
 def _describe_evaluation(evaluation: Evaluation) -> EvaluationPoint:

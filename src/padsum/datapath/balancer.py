@@ -1,4 +1,4 @@
-"""The leader's choice of an aggregator for each hospital (journal/data-path.md)."""
+"""The leader's choice of an aggregator for each hospital (journal/decisions/data-path.md)."""
 
 import math
 import statistics
@@ -73,7 +73,7 @@ class Balancer:
             limit_s = SLOW_FACTOR * (others_s + link_round_trips_s.get(name, 0.0)) + SLOW_MARGIN_S
             self._record_speed(self._slowness.setdefault(name, _Slowness()), latency_s > limit_s, opened_at, now)
 
-    def is_spread(self, hospital_count: int, has_aggregator_nodes: bool) -> bool | None:
+    def is_load_balanced(self, hospital_count: int, has_aggregator_nodes: bool) -> bool | None:
         if self._aggregator_count is not None:
             return self._aggregator_count > 0
         return True if has_aggregator_nodes or hospital_count >= LARGE_ROSTER_SIZE else self.is_upload_bound
@@ -84,7 +84,9 @@ class Balancer:
         self.names[hospital_id] = min(names, key=loads.__getitem__, default=self._own_name)
         return self.names[hospital_id]
 
-    def plan_moves(self, usable_names: Collection[str], is_spread: bool | None, hospital_count: int) -> dict[int, str]:
+    def plan_moves(
+        self, usable_names: Collection[str], is_load_balanced: bool | None, hospital_count: int
+    ) -> dict[int, str]:
         """Return the new aggregator of each hospital that should move. The others keep theirs."""
         names, loads = self._count_loads(usable_names, hospital_count)
         mean_load = len(self.names) / max(len(names), 1)
@@ -93,9 +95,9 @@ class Balancer:
             current = self.names[hospital_id]
             candidates = [name for name in names if name in round_trips_s]
             candidates = candidates or [name for name in sorted(usable_names) if name in round_trips_s]
-            if is_spread is False and self._own_name in candidates:
+            if is_load_balanced is False and self._own_name in candidates:
                 candidates = [self._own_name]
-            elif not is_spread and current in usable_names:
+            elif not is_load_balanced and current in usable_names:
                 continue
             near_limit_s = get_near_limit(round_trips_s[name] for name in candidates if name != self._own_name)
             loads[current] -= 1

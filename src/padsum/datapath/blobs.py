@@ -20,9 +20,9 @@ from padsum.protocol.messages import (
     MAX_PENDING_BLOB_COUNT,
     BlobPart,
     CoordinatorMessage,
+    ModelSnapshot,
     Publish,
-    Snapshot,
-    Welcome,
+    SessionAccepted,
     encode_message,
 )
 from padsum.protocol.roster import SignedRoster
@@ -35,7 +35,7 @@ CACHE_BYTES = 2**20
 
 
 class _Attachment(msgspec.Struct, frozen=True, array_like=True):
-    """The fields of a Welcome that grow with the roster."""
+    """The fields of a SessionAccepted that grow with the roster."""
 
     signed_roster: SignedRoster | None
     witness_entry: Entry | None
@@ -70,9 +70,9 @@ class BlobCache:
         match message:
             case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), aggregate):
                 return replace(message, aggregate=b""), self._get_blob(digest, aggregate)
-            case Snapshot(model, digest):
-                return Snapshot(memoryview(b""), digest), self._get_blob(digest, model)
-            case Welcome(signed_roster=roster, witness_entry=entry) if roster or entry:
+            case ModelSnapshot(model, digest):
+                return ModelSnapshot(memoryview(b""), digest), self._get_blob(digest, model)
+            case SessionAccepted(signed_roster=roster, witness_entry=entry) if roster or entry:
                 blob = self._get_blob(*self._encode_attachment(roster, entry))
                 return replace(message, signed_roster=None, witness_entry=None, attachment_digest=blob.digest), blob
         return message, None
@@ -123,21 +123,21 @@ class BlobReceiver:
             return None
         return self._blobs.pop(digest)[1].getvalue()
 
-    def attach_blob(self, message: CoordinatorMessage, is_welcomed: bool) -> CoordinatorMessage:
-        """Undo `detach_blob`. The blobs of a catch-up are kept until its Welcome."""
+    def attach_blob(self, message: CoordinatorMessage, is_accepted: bool) -> CoordinatorMessage:
+        """Undo `detach_blob`. The blobs of a catch-up are kept until its SessionAccepted."""
         match message:
             case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), b""):
                 message = replace(message, aggregate=self._get_content(digest))
-            case Snapshot(model, digest) if not model:
+            case ModelSnapshot(model, digest) if not model:
                 message = replace(message, model=memoryview(self._get_content(digest)))
-            case Welcome(attachment_digest=digest) if digest:
+            case SessionAccepted(attachment_digest=digest) if digest:
                 try:
                     attachment = msgspec.msgpack.decode(self._get_content(digest), type=_Attachment)
                 except (msgspec.DecodeError, ValueError, RecursionError) as error:
                     self._blobs.clear()
                     raise ProtocolError(f"malformed attachment: {error}") from None
                 message = replace(message, **msgspec.structs.asdict(attachment))
-        if isinstance(message, Welcome) or (is_welcomed and isinstance(message, Publish | Snapshot)):
+        if isinstance(message, SessionAccepted) or (is_accepted and isinstance(message, Publish | ModelSnapshot)):
             self._blobs.clear()
         return message
 

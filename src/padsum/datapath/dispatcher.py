@@ -16,7 +16,7 @@ from padsum.datapath.aggregator import BASE_FRAME_LIMIT_BYTES
 from padsum.datapath.balancer import Balancer
 from padsum.datapath.blobs import Blob, BlobCache
 from padsum.datapath.messages import Link
-from padsum.datapath.moves import Moves
+from padsum.datapath.migrations import SessionMigrations
 from padsum.datapath.resumption import MessageAssembler
 from padsum.datapath.silence import SilenceMeter
 from padsum.datapath.status import AggregatorStatus
@@ -31,8 +31,8 @@ from padsum.protocol.messages import (
     HospitalMessage,
     Redirect,
     RouteReport,
+    SessionAccepted,
     SessionMessage,
-    Welcome,
     encode_message,
 )
 from padsum.protocol.round_messages import Open, Upload, truncate_text
@@ -40,7 +40,7 @@ from padsum.protocol.round_messages import Open, Upload, truncate_text
 MAX_TRAFFIC_INTERVAL_S = 0.25
 ROUND_TRIP_SAMPLE_COUNT = 20
 # After a wrong partial sum, an aggregator only relays for this long.
-DISTRUST_S = 3600.0
+QUARANTINE_S = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -108,7 +108,7 @@ class Dispatcher:
         self._links = links
         self._handle_key_report = handle_key_report
         self._balancer = Balancer(own_name, aggregator_count)
-        self._moves = Moves(self._balancer, now)
+        self._moves = SessionMigrations(self._balancer, now)
         self._blobs = BlobCache(self._drop_blob)
         self._assembler = MessageAssembler()
         self._attachments: dict[AggregatorLink, _Attachment] = {}
@@ -116,7 +116,7 @@ class Dispatcher:
         self._sessions: dict[int, _Session] = {}
         self._checked_roster = leader.sessions.roster
         self._silences_s: dict[int, float] = {}
-        self._distrusted_until: dict[str, float] = {}
+        self._quarantined_until: dict[str, float] = {}
         # By the ID of a round that collects uploads: when each one arrived.
         self._upload_times: dict[int, dict[int, float]] = {}
         # The responses to an inherited round are as large as any.
@@ -186,7 +186,7 @@ class Dispatcher:
         roster = leader.sessions.roster
         usable_names = self._select_usable_names(self._attachments, now)
         responsive_ids = self._sessions.keys() - leader.timing.silent_ids
-        self._moves.plan_moves(usable_names, self._is_spread(), len(roster.hospitals), responsive_ids, now)
+        self._moves.plan_moves(usable_names, self._is_load_balanced(), len(roster.hospitals), responsive_ids, now)
         for aggregator, attachment in self._attachments.items():
             self._update_aggregator(attachment, now)
             is_needed = self.holds_rounds or any(map(leader.needs_uploads, attachment.round_ids))
@@ -220,7 +220,7 @@ class Dispatcher:
         sessions = [self._sessions[key] for key in hospital_ids if key in self._sessions]
         if not sessions:
             return
-        if isinstance(message, Welcome):
+        if isinstance(message, SessionAccepted):
             [hospital_id] = hospital_ids
             message = replace(message, blob_offsets=self._assembler.get_offsets(hospital_id))
         message, blob = self._blobs.detach_blob(message)
@@ -229,7 +229,7 @@ class Dispatcher:
         frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
         for session in sessions:
             connection_ids[session.attachment].append(session.connection_id)
-            if isinstance(message, Welcome):
+            if isinstance(message, SessionAccepted):
                 session.blob_offsets.clear()
         for attachment, group in connection_ids.items():
             attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))
@@ -241,11 +241,11 @@ class Dispatcher:
                 request = messages.GetPartialSum(round_id, sender_ids[attachment.aggregator_id])
                 aggregator.link.send_separately(request, is_urgent=True)
 
-    def distrust_aggregator(self, aggregator_id: int, now: float) -> str | None:
+    def quarantine_aggregator(self, aggregator_id: int, now: float) -> str | None:
         """Return its name, unless it has been detached."""
         for aggregator, attachment in self._attachments.items():
             if attachment.aggregator_id == aggregator_id:
-                self._distrusted_until[aggregator.name] = now + DISTRUST_S
+                self._quarantined_until[aggregator.name] = now + QUARANTINE_S
                 self._update_aggregator(attachment, now)
                 return aggregator.name
         return None
@@ -255,7 +255,7 @@ class Dispatcher:
         return None if signed_roster is None else signed_roster.find_refusal(hospital_id, key_digest)
 
     def _find_problem(self, aggregator: AggregatorLink, now: float) -> str:
-        if now < self._distrusted_until.get(aggregator.name, -math.inf):
+        if now < self._quarantined_until.get(aggregator.name, -math.inf):
             return "it has returned a wrong partial sum"
         if aggregator.is_degraded or self._balancer.is_slow(aggregator.name, now):
             return "uploads through it are slow"
@@ -264,16 +264,20 @@ class Dispatcher:
     def _select_usable_names(self, aggregators: Iterable[AggregatorLink], now: float) -> set[str]:
         return {item.name for item in aggregators if not item.is_draining and not self._find_problem(item, now)}
 
-    def _is_spread(self) -> bool | None:
+    def _is_load_balanced(self) -> bool | None:
         leader, roster = self._leader, self._leader.sessions.roster
-        if self._balancer.is_upload_bound is None and leader.history is not None and not leader.timing.slack_s:
+        if (
+            self._balancer.is_upload_bound is None
+            and leader.history is not None
+            and not leader.timing.straggler_timeout_s
+        ):
             upload_bytes = leader.history.model.task.length * len(roster.hospitals)
             self._balancer.estimate_load(upload_bytes, self._get_round_trips())
-        return self._balancer.is_spread(len(roster.hospitals), bool(roster.aggregator_ids))
+        return self._balancer.is_load_balanced(len(roster.hospitals), bool(roster.aggregator_ids))
 
     def _find_target(self, hospital_id: int, name: str, now: float) -> str:
         """Return the aggregator for a hospital without a session that has arrived through `name`."""
-        if hospital_id not in self._balancer.names and name == self._own_name and self._is_spread():
+        if hospital_id not in self._balancer.names and name == self._own_name and self._is_load_balanced():
             hospital_count = len(self._leader.sessions.member_ids)
             return self._balancer.place_hospital(
                 hospital_id, self._select_usable_names(self._links, now), hospital_count
@@ -284,10 +288,10 @@ class Dispatcher:
         return {aggregator.name: aggregator.round_trip_s for aggregator in self._links}
 
     def _build_redirect(self, name: str) -> Redirect:
-        return Redirect(None if name == self._own_name and not self._is_spread() else name)
+        return Redirect(None if name == self._own_name and not self._is_load_balanced() else name)
 
     def _start_session(self, attachment: _Attachment, request: messages.SessionRequested, now: float) -> None:
-        """A hospital repeats its Hello until it is welcomed, and an earlier one may arrive late by another route."""
+        """A hospital repeats its Hello until it is accepted, and an earlier one may arrive late by another route."""
         hospital_id, connection_id, hello = request.hospital_id, request.connection_id, request.hello
         previous, aggregator = self._sessions.get(hospital_id), attachment.aggregator
         if attachment.hospital_ids.get(connection_id, hospital_id) != hospital_id:
@@ -362,7 +366,7 @@ class Dispatcher:
     def _update_aggregator(self, attachment: _Attachment, now: float) -> None:
         """The leader's own aggregator hands the uploads over whole, since both are one process."""
         name, link = attachment.aggregator.name, attachment.aggregator.link
-        adds_uploads = name != self._own_name and now >= self._distrusted_until.get(name, -math.inf)
+        adds_uploads = name != self._own_name and now >= self._quarantined_until.get(name, -math.inf)
         configuration = messages.Configure(self.upload_limit_bytes, self.traffic_interval_s, adds_uploads)
         if configuration != attachment.configuration:
             attachment.configuration = configuration

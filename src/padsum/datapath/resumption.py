@@ -1,6 +1,6 @@
 """An upload or response whose connections keep breaking travels in parts, and continues where the leader's copy ends.
 
-The parts are the bytes of the same masked message, so no pad masks anything new (journal/interrupted-uploads.md).
+The parts are the bytes of the same masked message, so no pad masks anything new (journal/bugs/interrupted-uploads.md).
 """
 
 from collections import Counter
@@ -25,7 +25,7 @@ class MessageSplitter:
     """A hospital's end."""
 
     def __init__(self) -> None:
-        # From the last Welcome.
+        # From the last SessionAccepted.
         self.blob_offsets: Mapping[bytes, int] = {}
         # By round ID and message type.
         self._attempt_counts: Counter[tuple[int, type]] = Counter()

@@ -1,4 +1,4 @@
-"""The display pipeline of a DICOM image (PS3.4 N.2). See journal/dicom-pipeline.md."""
+"""The display pipeline of a DICOM image (PS3.4 N.2). See journal/decisions/dicom-pipeline.md."""
 
 import io
 from dataclasses import dataclass

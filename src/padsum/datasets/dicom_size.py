@@ -17,7 +17,7 @@ _RLE_HEADER: Final = struct.Struct("<3I")  # The segment count and the first two
 _RLE_NO_OPERATION: Final = 128
 _MAX_SAMPLE_COUNT: Final = 2**20
 _SHEAR_SAMPLE_COUNT: Final = 2**15
-_MAX_DIFFERENCE_RATIO: Final = 0.8  # Valid images had at least 1 (journal/dicom-rows-and-columns-swapped.md).
+_MAX_DIFFERENCE_RATIO: Final = 0.8  # Valid images had at least 1 (journal/bugs/dicom-rows-and-columns-swapped.md).
 _MIN_STANDARD_ERRORS: Final = 6
 _MAX_ROW_DISTANCE: Final = 16
 

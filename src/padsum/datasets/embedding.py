@@ -1,4 +1,4 @@
-"""Parallel reading and embedding of items, with a bounded number in memory. See journal/data-import.md."""
+"""Parallel reading and embedding of items, with a bounded number in memory. See journal/decisions/data-import.md."""
 
 import hashlib
 from collections import deque

@@ -1,4 +1,4 @@
-"""The choice of the columns that hold a table's labels. See journal/label-tables.md."""
+"""The choice of the columns that hold a table's labels. See journal/decisions/label-tables.md."""
 
 import re
 from functools import lru_cache

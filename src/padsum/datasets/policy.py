@@ -13,7 +13,8 @@ VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
 VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
 FRONTAL_VIEWS: Final = ("pa", "ap")
 
-# Format 1 stores labels after the policy was applied, so no policy can be inferred from them (journal/label-policy.md).
+# Format 1 stores labels after the policy was applied, so no policy can be inferred from them
+# (journal/decisions/label-policy.md).
 UNKNOWN_POLICY_MESSAGE: Final = (
     "records no label policy; import it again, or give `padsum data upgrade DATASET` the --uncertain and --blank "
     "of its import. By default these were `--uncertain missing --blank missing`, or `--blank negative` for CheXpert"

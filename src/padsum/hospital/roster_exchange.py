@@ -20,7 +20,7 @@ class RosterExchange:
     def handle_connect(self, name: str) -> None:
         self._answered_versions.pop(name, None)
 
-    def answer_beacon(self, name: str, beacon: Beacon, is_welcomed: bool, now: float) -> RosterOffer | None:
+    def answer_beacon(self, name: str, beacon: Beacon, is_accepted: bool, now: float) -> RosterOffer | None:
         """Offer once per connection and pair of versions, because a server refuses a conflicting roster every time."""
         if self.signed_roster is None:
             return None
@@ -29,7 +29,7 @@ class RosterExchange:
             version, delay_s = beacon.own_roster_version, WITHHOLDING_TIMEOUT_S
         elif beacon.roster_version is not None and beacon.roster_version < own_version:
             # Without a leader, a server that was restored or down learns of a revocation only from the hospitals.
-            version, delay_s = beacon.roster_version, PROPAGATION_TIMEOUT_S if is_welcomed else 0.0
+            version, delay_s = beacon.roster_version, PROPAGATION_TIMEOUT_S if is_accepted else 0.0
         else:
             return None
         versions = own_version, version

@@ -36,7 +36,7 @@ from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, Publish, Welcome
+from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, Publish, SessionAccepted
 from padsum.protocol.operators import get_common_name
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
@@ -75,7 +75,7 @@ class Site:
         self._unrecorded_inclusions: dict[int, int] = {}
         self._first_job_id = next(iter(list_model_paths(config.data_directory)), None)
         self._verifier: JobVerifier
-        self._observed: tuple[GlobalModel, Welcome, bool] | None = None
+        self._observed: tuple[GlobalModel, SessionAccepted, bool] | None = None
         self._unstored_models: dict[str, GlobalModel] = {}
         self._is_store_due = asyncio.Event()
         self._store_lock = threading.Lock()
@@ -97,14 +97,14 @@ class Site:
         inherited_job_id = self._job.job_id if self._job is not None and self._job.is_inherited else None
         return self.consent.get_abstention(None if model is None else model.progress, inherited_job_id)
 
-    def observe_model(self, model: GlobalModel, welcome: Welcome) -> None:
+    def observe_model(self, model: GlobalModel, acceptance: SessionAccepted) -> None:
         """A site that has left stores no further version, but its decisions must still name the current job."""
         has_left = self.get_abstention(None) == "left"
-        if (model, welcome, has_left) == self._observed:
+        if (model, acceptance, has_left) == self._observed:
             return
-        self._observed = model, welcome, has_left
+        self._observed = model, acceptance, has_left
         self._first_job_id = self._first_job_id or model.progress.job_id
-        previous, job = self._job, self._describe_job(model, welcome)
+        previous, job = self._job, self._describe_job(model, acceptance)
         self._job = job
         if job.keeps_models and not has_left:
             self._unstored_models[job.job_id] = model
@@ -140,7 +140,7 @@ class Site:
     def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         """Record the saved rounds that `message` lists this hospital in."""
         round_ids: tuple[int, ...] = ()
-        if isinstance(message, Welcome):
+        if isinstance(message, SessionAccepted):
             round_ids = (*message.earlier_included_round_ids, message.included_round_id)
         elif isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
             round_ids = (body.round_id,) if self._config.hospital_id in body.participant_ids else ()
@@ -216,7 +216,7 @@ class Site:
             has_unreadable_decisions=bool(self.consent.problem),
         )
 
-    def _describe_job(self, model: GlobalModel, welcome: Welcome) -> SiteJob:
+    def _describe_job(self, model: GlobalModel, acceptance: SessionAccepted) -> SiteJob:
         progress, signed_job, signer_name = model.progress, model.progress.signed_job, None
         try:
             self._verifier.verify_model(model)
@@ -232,10 +232,10 @@ class Site:
             _spell_out_infinities(progress.job),
             signer_name,
             "" if signed_job is None else compute_approval_code(signed_job.content),
-            "finished" if model.is_finished else "running" if welcome.is_job_running else "paused or stopped",
+            "finished" if model.is_finished else "running" if acceptance.is_job_running else "paused or stopped",
             progress.round_count,
             is_inherited=has_started_unsigned and progress.job_id == self._first_job_id,
-            is_paused=welcome.is_job_paused,
+            is_paused=acceptance.is_job_paused,
         )
         # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exceptions are one from
         # before signatures, and one whose signer's key was revoked after this site had verified the same settings.

@@ -28,7 +28,7 @@ from padsum.protocol.messages import (
     Refusal,
     RosterOffer,
     RouteReport,
-    Welcome,
+    SessionAccepted,
     Witness,
     decode_coordinator_message,
     encode_message,
@@ -48,7 +48,7 @@ class Session(Protocol):
     """What the uplink needs of the hospital's daemon."""
 
     @property
-    def is_welcomed(self) -> bool: ...
+    def is_accepted(self) -> bool: ...
 
     def build_witness(self) -> Witness: ...
 
@@ -159,7 +159,7 @@ class Uplink:
         finally:
             if self._channels.get(name) is channel:
                 is_uploading = bool(self._masked_round_ids) or self._masked_sent_at < math.inf
-                if name == self._name and (is_uploading or not self._session.is_welcomed):
+                if name == self._name and (is_uploading or not self._session.is_accepted):
                     self._routes.record_interruption(name, get_monotonic_time())
                 self._remove_channel(name)
 
@@ -204,7 +204,7 @@ class Uplink:
 
     def _handle_leader_message(self, name: str, leader_id: int, message: CoordinatorMessage) -> None:
         try:
-            message = self._blobs.attach_blob(message, self._session.is_welcomed)
+            message = self._blobs.attach_blob(message, self._session.is_accepted)
         except ProtocolError as error:
             self._session.refuse_frame(name, error)
             self._remove_channel(name)
@@ -218,7 +218,7 @@ class Uplink:
             case Abandon(round_id):
                 self._end_round(round_id)
         self._session.handle_message(leader_id, message)
-        if isinstance(message, Welcome):
+        if isinstance(message, SessionAccepted):
             self._splitter.blob_offsets, self._sent_report = message.blob_offsets, None
             self._report_routes()
 
@@ -227,13 +227,13 @@ class Uplink:
         self._splitter.end_rounds(round_id)
 
     def _handle_beacon(self, name: str, beacon: Beacon) -> None:
-        if offer := self.rosters.answer_beacon(name, beacon, self._session.is_welcomed, get_monotonic_time()):
+        if offer := self.rosters.answer_beacon(name, beacon, self._session.is_accepted, get_monotonic_time()):
             self._channels[name].send(encode_message(offer), is_urgent=True)
         if beacon.needs_witnesses:
             self._channels[name].send(encode_message(self._session.build_witness()), is_urgent=True)
         if self._routes.handle_beacon(name, beacon):
             self._follow_route()
-        elif name == self._name and self._leader_id is not None and not self._session.is_welcomed:
+        elif name == self._name and self._leader_id is not None and not self._session.is_accepted:
             self._session.handle_message(self._leader_id, Beacon(beacon.term))
 
     def _follow_route(self) -> None:
@@ -252,7 +252,7 @@ class Uplink:
             self._session.handle_message(self._leader_id, Beacon(beacon.term))
 
     def _report_routes(self) -> None:
-        if not self._session.is_welcomed or (report := self._routes.build_report(get_monotonic_time())) is None:
+        if not self._session.is_accepted or (report := self._routes.build_report(get_monotonic_time())) is None:
             return
         if self._sent_report is None or _summarize_report(self._sent_report) != _summarize_report(report):
             self._sent_report = report

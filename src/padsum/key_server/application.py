@@ -20,7 +20,7 @@ from padsum.keys.wire import (
     SOCKET_CALL_PATHS,
     SOCKET_PATH,
     SOCKET_TRAILER,
-    Health,
+    KeyServerHealth,
 )
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
@@ -71,7 +71,7 @@ def create_application(
         return response
 
     async def get_health(request: web.Request) -> web.Response:
-        return create_json_response(Health(server_name, membership.roster.version, list_warnings()))
+        return create_json_response(KeyServerHealth(server_name, membership.roster.version, list_warnings()))
 
     async def get_roster(request: web.Request) -> web.Response:
         authorize_hospital(get_peer_identity(request.get_extra_info("peercert")), request.get_extra_info("ssl_object"))

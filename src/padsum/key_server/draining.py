@@ -1,4 +1,4 @@
-"""Lets the rounds that use a key server's links finish before it stops (journal/failed-links.md)."""
+"""Lets the rounds that use a key server's links finish before it stops (journal/decisions/failed-links.md)."""
 
 import asyncio
 import math

@@ -15,7 +15,7 @@ from padsum.key_server.links import NO_POOL, LinkTable
 from padsum.keys.wire import KEY_ID_SIZE, MAX_VOID_AFTER_S, DeliveryHeader, split_key_ids
 
 # From this size on (3 ms) the kernel's generator runs in a worker thread, so that it does not block other requests.
-# For smaller draws the thread costs more than it gains (journal/key-delivery-speed.md).
+# For smaller draws the thread costs more than it gains (journal/decisions/key-delivery-speed.md).
 MIN_THREADED_RANDOM_BYTES = 1 << 20
 
 

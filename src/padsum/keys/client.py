@@ -24,7 +24,7 @@ from padsum.keys.socket_endpoint import SocketEndpoint
 from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
-from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, Health
+from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, KeyServerHealth
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
@@ -326,7 +326,7 @@ async def _read_warnings(endpoint: Endpoint) -> None:
     if (reply := await endpoint.send_request(HEALTH_PATH, None, 0)) is None:
         return
     try:
-        warnings = msgspec.json.decode(reply.body, type=Health).warnings
+        warnings = msgspec.json.decode(reply.body, type=KeyServerHealth).warnings
     except msgspec.DecodeError:
         return
     for cause in SERVER_WARNING_CAUSES:

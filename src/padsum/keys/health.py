@@ -1,4 +1,4 @@
-"""Continuous health tests of key material (journal/key-health-tests.md).
+"""Continuous health tests of key material (journal/decisions/key-health-tests.md).
 
 The repetition count and adaptive proportion tests are those of NIST SP 800-90B, section 4.4, on bytes of full entropy.
 They miss a stuck bit and a source that replays good key, so there are also tests for bias and for repeated content.

@@ -1,4 +1,4 @@
-"""One end of a link whose key is buffered ahead of the rounds. It performs no I/O (journal/key-buffering.md).
+"""One end of a link whose key is buffered ahead of the rounds. It performs no I/O (journal/decisions/key-buffering.md).
 
 The sender of a direction numbers the keys that it draws and offers their device IDs. The recipient fetches its copies
 and returns a receipt. A pad then names its keys by the sender's random stream ID and their indexes.
@@ -7,7 +7,7 @@ The leader carries the messages and may drop, repeat, redirect or forge them. Th
 enters a buffer only from the device, each direction has its own buffer, and a key leaves its buffer on its first use.
 Nor can it swap keys: a pad's reference, which the sender signs in its manifest, ends with a one-time MAC over the two
 hospital IDs and the keys. A device need not check who drew a key, so without the MAC a colluder could have a holder
-subtract another sender's pad as its own (journal/proof-check.md).
+subtract another sender's pad as its own (journal/decisions/proof-check.md).
 """
 
 import hmac

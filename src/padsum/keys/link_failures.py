@@ -1,4 +1,7 @@
-"""The links on which a call of this hospital has failed. The leader plans no pad on them (journal/failed-links.md)."""
+"""The links on which a call of this hospital has failed. The leader plans no pad on them.
+
+See journal/decisions/failed-links.md.
+"""
 
 from collections.abc import Collection, Iterable
 

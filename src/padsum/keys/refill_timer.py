@@ -1,4 +1,4 @@
-"""When a buffered link next reads its device's status and draws (journal/directional-stock.md)."""
+"""When a buffered link next reads its device's status and draws (journal/decisions/directional-stock.md)."""
 
 import math
 

@@ -1,7 +1,7 @@
 """Refuses a device's key while an earlier process of this hospital may have received the same key.
 
 Only the running process knows all of its key: a lost or restored data directory looks like an intact one, and a
-restored device may give old key new IDs. See journal/device-restore-key-reuse.md.
+restored device may give old key new IDs. See journal/bugs/device-restore-key-reuse.md.
 """
 
 import asyncio

@@ -1,4 +1,7 @@
-"""A key server's batch calls over WebSockets, which cost less CPU than requests (journal/key-delivery-speed.md)."""
+"""A key server's batch calls over WebSockets, which cost less CPU than requests.
+
+See journal/decisions/key-delivery-speed.md.
+"""
 
 import ssl
 

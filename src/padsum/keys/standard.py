@@ -1,7 +1,7 @@
 """The links of one device that offers only the three calls of ETSI GS QKD 014.
 
 A device is too slow, and its store too small, to deliver a pad during a round. Background tasks therefore move its key
-into each link's buffers, and rounds use only those (journal/key-buffering.md).
+into each link's buffers, and rounds use only those (journal/decisions/key-buffering.md).
 """
 
 import asyncio

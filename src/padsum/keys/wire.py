@@ -33,7 +33,7 @@ Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
 KeySize = Annotated[int, Meta(ge=1, le=MAX_KEY_BYTES)]
 
 
-class Health(Struct, frozen=True, omit_defaults=True):
+class KeyServerHealth(Struct, frozen=True, omit_defaults=True):
     """The JSON reply at HEALTH_PATH. `warnings` has a description for each KeyProblemCause value that applies."""
 
     name: str

@@ -85,7 +85,7 @@ def _may_swap() -> bool:
 
 
 async def _trim_heap() -> None:
-    """Free closed connections, and release the free pages inside the heap (journal/soak.md).
+    """Free closed connections, and release the free pages inside the heap (journal/decisions/soak.md).
 
     A closed connection is a reference cycle with a TLS buffer of 256 KB. Rounds create almost no other cycles, so
     the oldest generation would be collected less than once an hour.

@@ -10,7 +10,9 @@ _CA_FILE_VARIABLE = "SSL_CERT_FILE"
 
 @contextmanager
 def accelerate_imports() -> Iterator[None]:
-    """Skip two costs of the imports in the block (journal/cpu-per-update.md). Only a daemon's process may use this.
+    """Skip two costs of the imports in the block. Only a daemon's process may use this.
+
+    See journal/decisions/cpu-per-update.md.
 
     Modules live until the process exits, so the garbage collector need not traverse them. And aiohttp parses the
     system's CA file twice, for default TLS contexts that no daemon uses: each session has the bundle's own context.

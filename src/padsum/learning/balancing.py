@@ -1,4 +1,4 @@
-"""A hospital's values in an evaluation, calibration or test round. See journal/balanced-statistics.md.
+"""A hospital's values in an evaluation, calibration or test round. See journal/decisions/balanced-statistics.md.
 
 Per label, every value is one weight w times a mean of values within +-1: over the positives, the negatives or their
 pairs. Both classes share w, so no value counts a class. One patient moves each such product by at most 1
@@ -90,7 +90,7 @@ def jitter_label_weights(
     """Return the values of an evaluation or final round, with each label's w times a secret factor of at most 1.
 
     Results are ratios to the summed w, in which the factors cancel. In the difference of two sums they do not, so the
-    other participants' factors hide one hospital's w (journal/class-contrast.md).
+    other participants' factors hide one hospital's w (journal/decisions/class-contrast.md).
     """
     result = values.astype(np.float64)
     row_length = statistic.ROW_LENGTH if kind in FINAL_KINDS else 2

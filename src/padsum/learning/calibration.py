@@ -1,4 +1,4 @@
-"""The map from a model's scores to probabilities, at an assumed prevalence. See journal/calibration.md."""
+"""The map from a model's scores to probabilities, at an assumed prevalence. See journal/decisions/calibration.md."""
 
 import math
 from collections.abc import Sequence

@@ -92,7 +92,7 @@ class Contributor:
         self._hospital_id = hospital_id
         self._dataset = dataset
         self.import_id = "" if dataset is None else dataset.revision
-        self.logged_import_ids: tuple[str, ...] = ()  # Those of the last Welcome.
+        self.logged_import_ids: tuple[str, ...] = ()  # Those of the last SessionAccepted.
         self._given_trainer = trainer
         self._plugin: tuple[tuple[str, TrainerContext, bool], Plugin] | None = None
         self._plugin_stack = ExitStack()

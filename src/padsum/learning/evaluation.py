@@ -1,4 +1,6 @@
-"""The AUC within hospitals, per label, from the sum of an evaluation round. See journal/balanced-statistics.md.
+"""The AUC within hospitals, per label, from the sum of an evaluation round.
+
+See journal/decisions/balanced-statistics.md.
 
 For each label, a hospital with the weight w (`balancing`) sends w and w * (2 * AUC - 1).
 """

@@ -2,7 +2,7 @@
 
 BLAS adds a row's terms in an order that depends on the row's index, and a forged model can amplify the difference until
 it decides the score. Here both factors are rounded to integers first. By the Cauchy-Schwarz inequality every partial
-sum fits the significand, so all orders give the same bits. See journal/patient-independence.md.
+sum fits the significand, so all orders give the same bits. See journal/decisions/patient-independence.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The built-in multi-label head, whose gradient can be clipped per record. See journal/private-head.md.
+"""The built-in multi-label head, whose gradient can be clipped per record. See journal/decisions/private-head.md.
 
 The parameters are the feature center, then a matrix from the centered unit features and a constant to the hidden
 units. Each label's logit is a fixed alternating sum of its own leaky ReLU units.

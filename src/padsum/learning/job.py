@@ -28,13 +28,13 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Patient-level differential privacy over all rounds of one job."""
 
     # False gains under 0.01 of AUC with the built-in head, and lets any member estimate a hospital's update from the
-    # sums. Use it only for public data (journal/leakage-defence.md).
+    # sums. Use it only for public data (journal/decisions/leakage-defence.md).
     enabled: bool = True
     epsilon: float = 8.0
     delta: float = 1e-5
     # "vector" gives a whole hospital the patient's epsilon, and costs much AUC with several labels: choose it if that
     # proof is required. "off" gains a little AUC and reveals each hospital's prevalences; choose it where those are
-    # public anyway (journal/hospital-statistics.md).
+    # public anyway (journal/decisions/hospital-statistics.md).
     hospital_level: HospitalLevel = "label"
 
     def __post_init__(self) -> None:
@@ -79,20 +79,22 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rounds: int = 600
 
     # A pretrained backbone gains about 0.01 of AUC. It is not the default because it needs an optional dependency and a
-    # weights file at every site; use one where those are available (journal/backbones.md).
+    # weights file at every site; use one where those are available (journal/decisions/backbones.md).
     backbone: str = "builtin-v1"
     feature_count: int = 576
     labels: tuple[str, ...] = ("pneumonia",)
 
-    # A "torch:" module learns as well as the built-in head, but needs PyTorch at every site (journal/torch-modules.md).
-    # Of any other plug-in the whole update is clipped, so the noise costs more AUC (journal/plugin-trainers.md).
+    # A "torch:" module learns as well as the built-in head, but needs PyTorch at every site
+    # (journal/decisions/torch-modules.md).
+    # Of any other plug-in the whole update is clipped, so the noise costs more AUC
+    # (journal/decisions/plugin-trainers.md).
     trainer: str = BUILTIN_TRAINER
     trainer_options: dict[str, bool | int | float | str] = {}
     # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
     parameter_count: int = 150_000
 
     # The others measured no better with the built-in head, and momentum tolerates the large rates of short jobs. Choose
-    # "fedavg" to reproduce a plug-in's plain federated averaging (journal/private-head.md).
+    # "fedavg" to reproduce a plug-in's plain federated averaging (journal/decisions/private-head.md).
     optimizer: OptimizerName = "momentum"
     learning_rate: float | None = None
     clip_norm: float | None = None
@@ -100,13 +102,15 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     evaluation_interval: int | None = None
 
     # 4 and 2 bits save 30% and 52% of the key, but each hospital must then add all of the noise itself. Use them only
-    # without privacy; `coordinate_fraction` saves more (journal/compression.md).
+    # without privacy; `coordinate_fraction` saves more (journal/decisions/compression.md).
     bits: Literal[8, 4, 2] = 8
     # Below 1, each round carries this share of the coordinates and costs this share of the key. It is 1 because
-    # learning takes more rounds; lower it when `padsum plan` finds the links too slow (journal/compression.md).
+    # learning takes more rounds; lower it when `padsum plan` finds the links too slow
+    # (journal/decisions/compression.md).
     coordinate_fraction: float = 1.0
     # Offsets the bias from absent hospitals, which lowers the loss a little. Off because it hides nothing alone, and
-    # with privacy needs the larger local noise. Turn it on for a job without privacy (journal/leakage-defence.md).
+    # with privacy needs the larger local noise. Turn it on for a job without privacy
+    # (journal/decisions/leakage-defence.md).
     control_variates: bool = False
 
     privacy: PrivacySettings = PrivacySettings()
@@ -201,7 +205,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def balances_classes(self) -> bool:
-        """Whether the built-in head gives a label's classes equal weight (journal/class-contrast.md).
+        """Whether the built-in head gives a label's classes equal weight (journal/decisions/class-contrast.md).
 
         Without shared noise the hospital bound is higher, and one label's balanced sum would stay far below it.
         """

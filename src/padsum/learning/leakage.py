@@ -1,4 +1,6 @@
-"""Estimates of single hospitals' updates from many sums, scored against the truth. See journal/leakage-defence.md.
+"""Estimates of single hospitals' updates from many sums, scored against the truth.
+
+See journal/decisions/leakage-defence.md.
 
 A score is the cosine between an estimate and the hospital's update before noise. Least squares identifies only the
 differences between hospitals, so its estimates and their targets are centered over the hospitals.

@@ -36,7 +36,8 @@ from padsum.learning.trainer import (
     select_inputs,
 )
 
-# At an equal norm per label, a module reveals more of a prevalence than the built-in head (journal/torch-modules.md).
+# At an equal norm per label, a module reveals more of a prevalence than the built-in head
+# (journal/decisions/torch-modules.md).
 _MODULE_NORM_SHARE = 0.7
 _NO_EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 

@@ -37,7 +37,7 @@ FIXED_FIELDS: Final = (
     "control_variates",
     "tensors",
 )
-# A short job takes large steps, and would lose AUC to stale gradients (journal/stale-updates.md).
+# A short job takes large steps, and would lose AUC to stale gradients (journal/decisions/stale-updates.md).
 _ROUNDS_PER_PENDING_ROUND: Final = 100
 _BIN32_TAG: Final = b"\xc6"  # MessagePack's type byte for binary data of 65,536 bytes or more.
 
@@ -244,7 +244,7 @@ def create_model(
     if previous is None:
         return _build_first_version(sign_statement(statement, signer), parameters)
     model = _build_first_version(sign_statement(add_earlier_jobs(statement, previous), signer), parameters)
-    return model.replace_progress(model.progress.raise_costs(previous.lost_costs))
+    return model.replace_progress(model.progress.merge_costs(previous.lost_costs))
 
 
 def create_signed_model(signed_job: SignedJob) -> GlobalModel:

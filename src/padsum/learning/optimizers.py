@@ -24,7 +24,7 @@ _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
-_BALANCED_DIRECTION_SCALE: Final = 0.006  # See journal/constant-rate.md.
+_BALANCED_DIRECTION_SCALE: Final = 0.006  # See journal/decisions/constant-rate.md.
 _FORMAT3_DIRECTION_SCALE: Final = 0.0057
 _DECAY_SHARE: Final = 0.1  # Of the rounds of a job with balanced classes.
 _FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
@@ -101,7 +101,10 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
 
 
 def compute_staleness_weight(job: JobSpec, lag: int) -> float:
-    """Return the weight of an update that was computed `lag` training rounds ago (journal/stale-updates.md)."""
+    """Return the weight of an update that was computed `lag` training rounds ago.
+
+    See journal/decisions/stale-updates.md.
+    """
     is_bounded = job.clips_patients and job.hospital_level != "off"
     lag_unit = max(job.rounds * _BOUNDED_LAG_UNIT_SHARE, 1) if is_bounded else 1
     return 1 / math.sqrt(1 + max(lag / lag_unit - 2, 0))

@@ -1,4 +1,7 @@
-"""The estimate of each hospital's surplus of positive cases from many sums. See journal/hospital-statistics.md."""
+"""The estimate of each hospital's surplus of positive cases from many sums.
+
+See journal/decisions/hospital-statistics.md.
+"""
 
 from collections.abc import Sequence
 from typing import Final

@@ -342,7 +342,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             if any(hospital_ids & item.listed_costs.keys() for item in bounds.values())
         ]
 
-    def raise_costs(self, costs_by_job: Mapping[str, Mapping[Split, float]]) -> "JobProgress":
+    def merge_costs(self, costs_by_job: Mapping[str, Mapping[Split, float]]) -> "JobProgress":
         """Cover `costs_by_job`. Any hospital may have taken part in the rounds that this version lacks."""
         logged_costs, lost_costs = self.list_logged_costs(), dict(self.lost_costs)
         for job_id, costs in sorted(costs_by_job.items()):

@@ -104,8 +104,8 @@ def simulate_rounds(
             for hospital_id, contributor in enumerate(contributors)
             if model.round_count >= participation.join_rounds.get(hospital_id, 0) and hospital_id not in suspended_ids
         }
-        weight_limit, uninvited_ids = choose_weight_limit(weights, len(weights), policy.min_participants)
-        invited_ids = weights.keys() - uninvited_ids
+        weight_limit, holder_only_ids = choose_weight_limit(weights, len(weights), policy.min_participants)
+        invited_ids = weights.keys() - holder_only_ids
         if draw := suspects.draw_exclusions(round_id, invited_ids, policy.min_participants, model.is_statistic_round):
             invited_ids -= draw.excluded_ids
             weight_limit = PROBE_LIMIT if draw.is_probe else weight_limit

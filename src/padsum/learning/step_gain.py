@@ -1,4 +1,4 @@
-"""Longer steps for a balanced job whose sums stand out from their noise. See journal/constant-rate.md.
+"""Longer steps for a balanced job whose sums stand out from their noise. See journal/decisions/constant-rate.md.
 
 The model's array `STATE_NAME` holds the sum of all training rounds by input and label, then the variance of each value.
 """

@@ -1,4 +1,4 @@
-"""The noise of one upload, as a keyed hash of everything that it is added to (journal/memory-snapshots.md).
+"""The noise of one upload, as a keyed hash of everything that it is added to (journal/bugs/memory-snapshots.md).
 
 Two runs from one snapshot of a hospital's memory may mask with the same pads. With equal inputs they then send equal
 bytes. With any other input their noise is independent, since the same noise on other values would reveal those.

@@ -20,7 +20,8 @@ _MAX_BIT_PLANES = 4
 # By item size: half of the range in which a float holds every integer.
 _EXACT_FLOAT_LIMITS = {4: 2**23, 8: 2**52}
 _MAX_FLOAT32_PRIME = 2**9
-# Elements per block of a blocked operation: larger blocks cost memory and page faults (journal/masking-arithmetic.md).
+# Elements per block of a blocked operation: larger blocks cost memory and page faults
+# (journal/decisions/masking-arithmetic.md).
 BLOCK_ELEMENTS = 2**16
 
 
@@ -120,7 +121,8 @@ class Field:
         """Serialize symbols in row-major order.
 
         Symbols are little-endian integers of 1, 2 or 4 bytes, so that decoding copies nothing. Symbols of 17 to
-        20 bits are their low 2 bytes followed by one bit plane per further bit. See journal/field-and-packing.md.
+        20 bits are their low 2 bytes followed by one bit plane per further bit. See
+        journal/decisions/field-and-packing.md.
         """
         flat = symbols.reshape(-1)
         parts = [flat.astype(self._base_dtype, copy=False).tobytes()]

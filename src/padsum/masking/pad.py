@@ -4,7 +4,7 @@ A *lane* has a state that is uniform below a public range. Each step extends the
 prime of at most 32 bits, emits the remainder's digits, and keeps the quotient. The extension is key bits, or the state
 of another lane, which then ends. Only a word in the last, incomplete multiple of the divisor is rejected, and it
 rejects its whole pad. So any prime costs its logarithm in key bits, plus about 4 bytes for the last lane's final state.
-See journal/pad-sampling.md.
+See journal/decisions/pad-sampling.md.
 """
 
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,4 @@
-"""The width that spends the least key on a sum with a given distribution. See journal/narrow-field.md.
+"""The width that spends the least key on a sum with a given distribution. See journal/decisions/narrow-field.md.
 
 A distribution is described by its *magnitudes*: for each of WRAP_CAPACITIES, the magnitude that only as many values
 exceed as that capacity corrects reliably.

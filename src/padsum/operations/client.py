@@ -14,7 +14,7 @@ from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import OperatorConfig
 from padsum.config.site import read_site_settings
 from padsum.coordinator import requests
-from padsum.coordinator.lineage import build_milestone
+from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
@@ -84,9 +84,11 @@ def _select_confirmed_summary(summaries: Collection[requests.LogSummary]) -> req
     """Among the copies of the newest log, return the one that knows most of it to be committed."""
     newest = select_summary(summaries)
     copies = [
-        item for item in summaries if item.report.local.lineage.last_work == newest.report.local.lineage.last_work
+        item
+        for item in summaries
+        if item.report.local.lineage.head_model_position == newest.report.local.lineage.head_model_position
     ]
-    return max((newest, *copies), key=lambda item: item.report.local.lineage.work.position.index)
+    return max((newest, *copies), key=lambda item: item.report.local.lineage.last_model_entry.position.index)
 
 
 def use_operator_proxy(config: OperatorConfig) -> contextlib.AbstractContextManager[None]:
@@ -215,8 +217,10 @@ class OperatorClient:
         """The logs are compared here, because the coordinators may not reach each other."""
         # A restored coordinator reads its whole log to list the jobs.
         summaries = await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
-        positions = {summary.report.local.lineage.work.position for summary in summaries.values()}
-        positions |= {build_milestone(entry).position for item in summaries.values() for entry in item.unknown_entries}
+        positions = {summary.report.local.lineage.last_model_entry.position for summary in summaries.values()}
+        positions |= {
+            build_entry_summary(entry).position for item in summaries.values() for entry in item.unknown_entries
+        }
         for key, summary in list(summaries.items()):
             try:
                 summaries[key] = await self._add_forked_positions(summary, positions)
@@ -247,7 +251,9 @@ class OperatorClient:
                 summary = _select_confirmed_summary((await self.get_log_summaries()).values())
                 self._fallback_id, lineage = summary.report.replica_id, summary.report.local.lineage
                 omission = (
-                    "" if lineage.work.position == lineage.last_work else " without its unconfirmed last entries,"
+                    ""
+                    if lineage.last_model_entry.position == lineage.head_model_position
+                    else " without its unconfirmed last entries,"
                 )
                 warnings.warn(
                     f"using the log of coordinator-{self._fallback_id}, which ends with round {summary.round_id} "

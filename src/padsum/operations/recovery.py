@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.lineage import build_milestone
+from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
 from padsum.coordinator.placeholder import PLACEHOLDER_JOB, build_placeholder_statement, find_latest_progress
 from padsum.coordinator.requests import JobInfo, ListJobs, LogSummary
@@ -56,7 +56,7 @@ class RecoveryPlan(Struct, frozen=True):
     def discards_job(self) -> bool:
         """Whether no model of the last job remains. An unconfirmed entry without its blob is dropped instead."""
         lineage = self.kept.report.local.lineage
-        return not self.kept.has_model and lineage.work.position == lineage.last_work
+        return not self.kept.has_model and lineage.last_model_entry.position == lineage.head_model_position
 
     @property
     def model_loss(self) -> ModelLoss:
@@ -206,7 +206,7 @@ async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
 def _describe_other_logs(plan: RecoveryPlan) -> Iterator[str]:
     ids_by_text: dict[str, list[int]] = {}
     for summary in plan.summaries:
-        if lacks_entry(plan.kept.report.local, summary.report.local.lineage.work):
+        if lacks_entry(plan.kept.report.local, summary.report.local.lineage.last_model_entry):
             text = f"ends at {format_wall_time(summary.wall_time or 0.0)}, with round {summary.round_id}"
             if summary.jobs:
                 job = summary.jobs[-1]
@@ -223,7 +223,7 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
         entry
         for summary in plan.summaries
         for entry in summary.unknown_entries
-        if summary is kept or lacks_entry(kept.report.local, build_milestone(entry))
+        if summary is kept or lacks_entry(kept.report.local, build_entry_summary(entry))
     ]
     entries.sort(key=lambda entry: entry.index, reverse=True)
     for entry in entries:

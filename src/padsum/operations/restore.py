@@ -8,7 +8,7 @@ from pathlib import Path
 
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import find_remaining_model
+from padsum.coordinator.models import find_recoverable_model
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
 from padsum.formatting import format_wall_time
@@ -114,7 +114,7 @@ async def _read_or_rebuild_blob(backup: BackupLog, entry: Entry, digest: bytes) 
             if isinstance(body, JobArchived):
                 data = (await Archive(backup, backup.directory).get_model(job_number=body.job_number)).model
             elif isinstance(body, RoundSaved | JobChanged) and digest == body.model_digest:
-                model = await find_remaining_model(backup, load_model, entry.index)
+                model = await find_recoverable_model(backup, load_model, entry.index)
                 data = b"" if model is None else model.serialize()
         if not has_digest(data, digest):
             raise

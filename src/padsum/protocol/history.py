@@ -5,7 +5,7 @@ from collections import deque
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Publish, Snapshot
+from padsum.protocol.messages import ModelSnapshot, Publish
 from padsum.protocol.model import Model
 from padsum.protocol.signing import compute_digest
 
@@ -37,7 +37,7 @@ class ModelHistory:
     def __init__(self, model: Model) -> None:
         self.model = model
         self._steps: deque[tuple[bytes, Publish]] = deque(maxlen=MAX_STEP_COUNT)
-        self._snapshot: tuple[bytes, Snapshot] | None = None
+        self._snapshot: tuple[bytes, ModelSnapshot] | None = None
 
     def append(self, step: Publish, model: Model) -> None:
         self._steps.append((self.model.digest, step))
@@ -51,7 +51,7 @@ class ModelHistory:
             if steps is None or sum(len(kept.aggregate) for kept in steps) >= len(snapshot.model):
                 self._snapshot = None
 
-    def get_catch_up(self, model_digest: bytes) -> tuple[Snapshot | None, tuple[Publish, ...]]:
+    def get_catch_up(self, model_digest: bytes) -> tuple[ModelSnapshot | None, tuple[Publish, ...]]:
         """Return the messages that lead from that model to the current one.
 
         A snapshot is reused while it is larger than the steps since, so that its transfer can be resumed.
@@ -59,7 +59,7 @@ class ModelHistory:
         if (steps := self.get_steps_since(model_digest)) is not None:
             return None, steps
         if self._snapshot is None:
-            self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()), self.model.digest)
+            self._snapshot = self.model.digest, ModelSnapshot(memoryview(self.model.serialize()), self.model.digest)
         snapshot_digest, snapshot = self._snapshot
         return snapshot, self.get_steps_since(snapshot_digest) or ()
 

@@ -79,7 +79,7 @@ class Redirect(BaseMessage, frozen=True):
 
 
 class BlobPart(BaseMessage, frozen=True):
-    """The parts of a blob precede the Publish, Snapshot or Welcome that refers to its digest.
+    """The parts of a blob precede the Publish, Snapshot or SessionAccepted that refers to its digest.
 
     From a hospital, the blob is an encoded Upload or Response whose earlier copies were interrupted.
     """
@@ -143,8 +143,8 @@ class RosterOffer(BaseMessage, frozen=True):
     signed_roster: SignedRoster
 
 
-class Snapshot(BaseMessage, frozen=True):
-    """A serialized model, from which the next Welcome starts."""
+class ModelSnapshot(BaseMessage, frozen=True):
+    """A serialized model, from which the next SessionAccepted starts."""
 
     model: memoryview
     digest: Digest = b""
@@ -157,7 +157,7 @@ class Publish(BaseMessage, frozen=True):
     aggregate: bytes
 
 
-class Welcome(BaseMessage, frozen=True):
+class SessionAccepted(BaseMessage, frozen=True):
     """Answers a Hello, and also follows a job or roster change.
 
     `version` follows from the hospital's model or a preceding Snapshot through the last `step_count` Publish messages.
@@ -193,7 +193,7 @@ class Welcome(BaseMessage, frozen=True):
 
 
 class StockLifetime(BaseMessage, frozen=True):
-    """Replaces `Welcome.stock_lifetime_s` when the timeout of the next plans changes."""
+    """Replaces `SessionAccepted.stock_lifetime_s` when the timeout of the next plans changes."""
 
     lifetime_s: Seconds
 
@@ -266,7 +266,7 @@ class Refusal(BaseMessage, frozen=True):
 
 SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
 HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | BlobPart | SessionMessage
-LeaderMessage = Snapshot | Welcome | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
+LeaderMessage = ModelSnapshot | SessionAccepted | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
 CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 
 encode_message = msgspec.msgpack.Encoder().encode

@@ -16,7 +16,7 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     """Everything that the members of a round must agree on. Their MACs cover its hash.
 
     `encoding` is the model's description of the step and the noise. `nonce_root` commits to one boot nonce per member,
-    so that no second process can act under the same plan. `layout.skips` is empty: each contributor's invitation has
+    so that no second process can act under the same plan. `layout.skips` is empty: each contributor's assignment has
     its own, and `skip_count` is their total. In entries of releases up to 0.2, the plan lists all nonces and skips.
     """
 

@@ -6,7 +6,7 @@ import msgspec
 
 from padsum.masking.id_sets import IdSet
 from padsum.masking.scheme import Groups
-from padsum.protocol.invitations import Invitation
+from padsum.protocol.assignments import MemberAssignment
 from padsum.protocol.log import Entry
 from padsum.protocol.plan import RoundPlan
 
@@ -22,8 +22,8 @@ class BaseMessage(msgspec.Struct, frozen=True, tag=True):
 
 class Open(BaseMessage, frozen=True):
     plan: RoundPlan
-    invitation: Invitation
-    trains_ahead: bool = False
+    assignment: MemberAssignment
+    is_pipelined: bool = False
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):

@@ -2,7 +2,7 @@
 
 A hospital that has spent much of its privacy budget scales its update down. Without the limit, coordinators could drain
 the others' budgets and list them with one hospital at full weight, whose update the sum would then be.
-See journal/weight-limit.md.
+See journal/decisions/weight-limit.md.
 """
 
 from collections.abc import Mapping
@@ -14,7 +14,7 @@ NEGLIGIBLE_LIMIT: Final = 1e-3
 _MIN_SHARE: Final = 0.5
 # A reported weight may be a few rounds old.
 _MIN_REPORTED_SHARE: Final = 0.55
-_MAX_UNINVITED_SHARE: Final = 0.1
+_MAX_HOLDER_ONLY_SHARE: Final = 0.1
 
 
 def can_afford_limit(weight: float, weight_limit: float) -> bool:
@@ -39,8 +39,8 @@ def choose_weight_limit(
     """
     weights = sorted(filter(is_weight_low, low_weights.values()))
     zero_count = weights.count(0.0)
-    max_uninvited_count = zero_count + int(_MAX_UNINVITED_SHARE * (hospital_count - zero_count))
-    index = max(min(max_uninvited_count, hospital_count - min_count), 0)
+    max_holder_only_count = zero_count + int(_MAX_HOLDER_ONLY_SHARE * (hospital_count - zero_count))
+    index = max(min(max_holder_only_count, hospital_count - min_count), 0)
     min_weight = weights[index] if index < len(weights) else _MIN_REPORTED_SHARE
     if (limit := min_weight / _MIN_REPORTED_SHARE) <= NEGLIGIBLE_LIMIT:
         return NEGLIGIBLE_LIMIT, set()

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 from padsum.replication.errors import DamagedLogError
 from padsum.replication.machine.context import RETRY_INTERVAL_S
-from padsum.replication.messages import Generation, Milestone, Report
+from padsum.replication.messages import EntrySummary, Generation, Report
 from padsum.replication.records import LogPosition
 from padsum.replication.store import AnyStore
 from padsum.tasks import Notifier
@@ -19,7 +19,7 @@ class LogComparer:
         self.held_positions: frozenset[LogPosition] = frozenset()
         self.forked_positions: tuple[LogPosition, ...] = ()
         # The latest entry of this log that a witness has missed at a peer. A witness holds only committed entries.
-        self.witnessed: Milestone | None = None
+        self.witnessed: EntrySummary | None = None
         # Whether the log has each position, and for an uncommitted one the log's end at the time of the answer.
         self._answers: dict[LogPosition, tuple[bool, LogPosition | None]] = {}
         self._pending: list[LogPosition] = []
@@ -31,7 +31,7 @@ class LogComparer:
         last = self._store.snapshots[-1].position
         lineages = [(report.local.lineage, generation is None or report.generation != generation) for report in reports]
         witnessed = [item for item in (self.witnessed, *(lineage.missing for lineage, _ in lineages)) if item]
-        entries = witnessed + [lineage.work for lineage, is_foreign in lineages if is_foreign]
+        entries = witnessed + [lineage.last_model_entry for lineage, is_foreign in lineages if is_foreign]
         named = [*(entry.position for entry in entries), *(report.local.damaged_end for report in reports)]
         positions = dict.fromkeys(position for position in named if position and position.index <= last.index)
         self._answers = {

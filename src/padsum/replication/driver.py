@@ -27,7 +27,7 @@ from padsum.replication.machine.context import Observation
 from padsum.replication.machine.ordering import is_entry_absent
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import FetchSegment, Health, Heartbeat, Lineage, LocalState, ReplicaStatus
+from padsum.replication.messages import FetchSegment, Heartbeat, Lineage, LocalState, ReplicaHealthReport, ReplicaStatus
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
 from padsum.replication.records import EntryT, LogFormat, StateT
@@ -97,9 +97,9 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _get_conflict(self) -> str | None:
         """Return why the application commits nothing although this replica leads."""
 
-    def _measure_health(self) -> Health:
+    def _measure_health(self) -> ReplicaHealthReport:
         (write_latency_s, max_write_latency_s), probe = self._write_timer.get_latencies(), self._link_probe
-        return Health(
+        return ReplicaHealthReport(
             write_latency_s=write_latency_s,
             max_write_latency_s=max_write_latency_s,
             probe_number=probe.number,
@@ -128,8 +128,11 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._link_probe.poll()
         reports, comparer, lineage = peers.get_reports(), self._comparer, self._get_lineage()
         comparer.compare_reports(reports, machine.view.own.generation)
-        if comparer.witnessed is not None and comparer.witnessed.position.index > lineage.work.position.index:
-            lineage = replace(lineage, work=comparer.witnessed)
+        if (
+            comparer.witnessed is not None
+            and comparer.witnessed.position.index > lineage.last_model_entry.position.index
+        ):
+            lineage = replace(lineage, last_model_entry=comparer.witnessed)
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
             last_ballot=store.last_ballot,
@@ -234,7 +237,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _is_log_given_up(self, operation: effects.WriteLog) -> bool:
         """Return whether this replica is joining a log that covers its work by a forced recovery."""
         view = self._machine.view
-        work = view.own.local.lineage.work
+        work = view.own.local.lineage.last_model_entry
         sources = [report for report in view.reports if report.replica_id in operation.source_ids]
         return view.own.generation is None and any(is_entry_absent(report.local, work) for report in sources)
 

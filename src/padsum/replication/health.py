@@ -11,7 +11,7 @@ from typing import Any
 
 from padsum.clock import get_monotonic_time
 from padsum.replication.disk import Disk
-from padsum.replication.messages import Degradation, Fault, Health
+from padsum.replication.messages import Degradation, Fault, ReplicaHealthReport
 
 # A replica is clearly worse than another if it takes this many times as long.
 SLOWDOWN_FACTOR = 3.0
@@ -56,13 +56,15 @@ class WriteTimer:
         return write_timed
 
 
-def _compute_write_margin_s(own: Health) -> float:
+def _compute_write_margin_s(own: ReplicaHealthReport) -> float:
     """A writing thread's waits for the process grow with busy time / idle time, as in any queue, and with stalls."""
     factor = min(max(own.busy_share / max(1 - own.busy_share, 1e-3), 1), BUSY_DELAY_FACTOR)
     return max(factor * MIN_WRITE_DELAY_S, 2 * own.stall_s)
 
 
-def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> tuple[Degradation, Fault | None]:
+def find_fault(
+    own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int
+) -> tuple[Degradation, Fault | None]:
     """Return the most harmful respect in which `own` is clearly worse than one of `others`."""
     if not others:
         return Degradation.NONE, None
@@ -121,7 +123,9 @@ class FaultTracker:
     def observe_etcd(self, silence_s: float, tick_s: float) -> None:
         self.etcd_silence_s = min(silence_s, self.etcd_silence_s + tick_s)
 
-    def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int, tick_s: float) -> None:
+    def compare_replicas(
+        self, own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int, tick_s: float
+    ) -> None:
         degradation, fault = find_fault(own, others, min_client_count)
         self._degraded_s = 0.0 if fault is None else self._degraded_s + tick_s
         has_lasted = own.is_link_slow or self._degraded_s >= FAULT_DELAY_S

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Generic, Literal
 
 from msgspec import Meta, Struct
 
-from padsum.replication.records import Ballot, EntryT, LogPosition, Record
+from padsum.replication.records import Ballot, EntryT, LogPosition, LogRecord
 
 MAX_FETCHED_RECORD_COUNT = 512
 # A batch of records ends with the one that takes its blobs past this size.
@@ -66,7 +66,7 @@ class Degradation(IntEnum):
     NO_ROUTE = 5
 
 
-class Milestone(Struct, frozen=True, array_like=True):
+class EntrySummary(Struct, frozen=True, array_like=True):
     """An entry, and the highest ID that the application had used with it."""
 
     position: LogPosition = LogPosition()
@@ -79,17 +79,17 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What orders a log. Work is an entry that cannot be made again, unlike a term's start or a change of voters."""
 
     # The last work that is known to be committed, and the last one of all.
-    work: Milestone = Milestone()
-    last_work: LogPosition = LogPosition()
+    last_model_entry: EntrySummary = EntrySummary()
+    head_model_position: LogPosition = LogPosition()
     # Orders logs with equal work by their other entries that witnesses may hold: the committed ones, and all.
     rank: tuple[float, ...] = ()
     last_rank: tuple[float, ...] = ()
     # The term and time of the latest forced recovery, with the highest ID of the whole log.
-    recovery: Milestone = Milestone()
+    recovery: EntrySummary = EntrySummary()
     # Of logs that do not cover each other, a forced recovery keeps the one with the highest value.
     saved_id: int = 0
     # The latest entry that a witness holds and the log lacks. A leader commits no work meanwhile.
-    missing: Milestone | None = None
+    missing: EntrySummary | None = None
     # Its application cannot continue from the log for another reason, which a forced recovery removes.
     is_blocked: bool = False
     # The log is from a backup, and no witnesses have confirmed it since.
@@ -99,7 +99,8 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class ForcePermit(Struct, frozen=True):
-    """An operator accepts a log whose `last_work` is `kept`, and the loss of those whose `work` is in `listed`.
+    """An operator accepts a log whose `head_model_position` is `kept`, and the loss of those whose `last_model_entry`
+    is in `listed`.
 
     With `is_required`, the generation is forced even if that log is complete. A `wall_time` replaces the
     proposer's clock.
@@ -205,14 +206,14 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def admission_key(self) -> tuple[Incarnation, LogPosition]:
-        return self.incarnation, self.local.lineage.work.position
+        return self.incarnation, self.local.lineage.last_model_entry.position
 
     @property
     def is_voter(self) -> bool:
         return self.generation is not None and self.replica_id not in self.local.excluded_id_sets[0]
 
 
-class Health(Struct, frozen=True, kw_only=True):
+class ReplicaHealthReport(Struct, frozen=True, kw_only=True):
     """What a replica measures about its machine."""
 
     # The median and the longest duration of its recent durable writes.
@@ -258,7 +259,7 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     incarnation: str = ""
     # Why its disk or its etcd member fails.
     problem: str | None = None
-    health: Health = Health()
+    health: ReplicaHealthReport = ReplicaHealthReport()
     fault: Fault | None = None
     # The replicas of which it hears two processes.
     duplicated_ids: tuple[int, ...] = ()
@@ -278,7 +279,7 @@ class Append(Request, Generic[EntryT], frozen=True):
 
     ballot: Ballot
     parent: LogPosition
-    records: tuple[Record[EntryT], ...] = ()
+    records: tuple[LogRecord[EntryT], ...] = ()
     blobs: tuple[bytes, ...] = ()
 
 
@@ -294,7 +295,7 @@ class FetchRecords(Request, frozen=True):
 class RecordBatch(Struct, Generic[EntryT], frozen=True):
     """`missing_digests` are needed, but damaged at the sender or not requested. Other omitted blobs are released."""
 
-    records: list[Record[EntryT]]
+    records: list[LogRecord[EntryT]]
     blobs: dict[bytes, bytes]
     missing_digests: list[bytes]
     # That of the sender's committed state.

@@ -12,7 +12,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.replication.messages import ExchangeFiller, Health, Heartbeat, Report
+from padsum.replication.messages import ExchangeFiller, Heartbeat, ReplicaHealthReport, Report
 from padsum.replication.transfer import fetch_blob
 from padsum.tasks import Notifier
 from padsum.transport.rpc import RpcClient, RpcUnavailableError
@@ -134,7 +134,7 @@ class PeerSet:
     def get_silence_s(self, peer: Peer) -> float:
         return self._get_listening_time() - peer.heard_at
 
-    def get_health(self) -> list[Health]:
+    def get_health(self) -> list[ReplicaHealthReport]:
         return [self.heartbeats[peer.replica_id].status.health for peer in self.get_live_peers()]
 
     def suspect_peer(self, etcd_member_id: str) -> None:

@@ -86,7 +86,7 @@ class Ballot(Struct, frozen=True, order=True, array_like=True):
     sequence: int = 0
 
 
-class Record(Struct, Generic[EntryT], frozen=True):
+class LogRecord(Struct, Generic[EntryT], frozen=True):
     """A proposed entry. The entries up to `commit_index` were committed when it was proposed."""
 
     entry: EntryT
@@ -98,7 +98,7 @@ class Record(Struct, Generic[EntryT], frozen=True):
         return LogPosition(self.entry.index, self.entry.entry_hash)
 
 
-class Snapshot(Struct, Generic[StateT], frozen=True):
+class LogSnapshot(Struct, Generic[StateT], frozen=True):
     """The application's state after an entry, and the replicas whose writes no longer count towards a majority."""
 
     state: StateT
@@ -108,10 +108,10 @@ class Snapshot(Struct, Generic[StateT], frozen=True):
     def position(self) -> LogPosition:
         return LogPosition(self.state.index, self.state.head_hash)
 
-    def apply_entry(self, log_format: LogFormat[EntryT, StateT], entry: EntryT) -> "Snapshot[StateT]":
+    def apply_entry(self, log_format: LogFormat[EntryT, StateT], entry: EntryT) -> "LogSnapshot[StateT]":
         changed_ids = log_format.get_excluded_ids(entry)
         excluded_ids = self.excluded_ids if changed_ids is None else changed_ids
-        return Snapshot(log_format.apply_entry(self.state, entry), excluded_ids)
+        return LogSnapshot(log_format.apply_entry(self.state, entry), excluded_ids)
 
 
 def get_segment_name(first_index: int) -> str:

@@ -248,7 +248,11 @@ class Replica(Driver[EntryT, StateT]):
     async def _reinstate_entries(self, position: LogPosition) -> None:
         store = self._store
         async with store.lock:
-            if not (records := await find_reinstatable_records(store, position, self._get_lineage().last_work.index)):
+            if not (
+                records := await find_reinstatable_records(
+                    store, position, self._get_lineage().head_model_position.index
+                )
+            ):
                 return
             logger.warning("taking back the replaced entries up to index=%d, which a witness holds", position.index)
             self._machine.handle_replaced_log()

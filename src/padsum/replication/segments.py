@@ -18,7 +18,15 @@ from padsum.errors import PadsumError, check_format_version
 from padsum.replication.correction import correct_payload
 from padsum.replication.disk import Disk
 from padsum.replication.errors import DamagedLogError, FormatVersionError
-from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type, get_segment_name
+from padsum.replication.records import (
+    EntryT,
+    LogFormat,
+    LogRecord,
+    LogSnapshot,
+    StateT,
+    bind_entry_type,
+    get_segment_name,
+)
 from padsum.storage import remove_temporary_files
 
 # Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
@@ -98,7 +106,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self.directory = directory
         self.entry_count = disk.segment_entry_count or SEGMENT_ENTRY_COUNT
         self._log_format, self._disk = log_format, disk
-        self.decode_record = msgspec.msgpack.Decoder(bind_entry_type(Record, log_format.entry_type)).decode
+        self.decode_record = msgspec.msgpack.Decoder(bind_entry_type(LogRecord, log_format.entry_type)).decode
         # (index of the last entry, size of its file), unless the last write has failed.
         self._end: tuple[int, int] | None = None
         # Hashes from outside the segments. They confirm the correction of a record that no other one follows.
@@ -118,7 +126,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
             self._disk.sync_directory(self.directory)
             self._disk.sync_directory(self.directory.parent)
 
-    def load_tail(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
+    def load_tail(self) -> tuple[LogSnapshot[StateT], list[LogRecord[EntryT]]]:
         """Return a committed state and the records after it. The time does not depend on the log's length.
 
         The log ends before an uncorrectable record of its last segments, which the next write removes. They are
@@ -135,7 +143,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
                 return self.read_state(last.commit_index), self.read_records(last.commit_index + 1, count)
             except DamagedLogError:
                 continue
-        return Snapshot(self._log_format.initial_state), []
+        return LogSnapshot(self._log_format.initial_state), []
 
     def read_remainder(self, index: int) -> bytes:
         """Return the bytes that follow the entry `index` in the segments."""
@@ -147,8 +155,8 @@ class SegmentFiles(Generic[EntryT, StateT]):
                     parts.append(self.get_path(first_index).read_bytes()[offset:])
         return b"".join(parts)
 
-    def read_records(self, first_index: int, count: int) -> list[Record[EntryT]]:
-        records: list[Record[EntryT]] = []
+    def read_records(self, first_index: int, count: int) -> list[LogRecord[EntryT]]:
+        records: list[LogRecord[EntryT]] = []
         while len(records) < count:
             index = first_index + len(records)
             start = self.get_start(index)
@@ -156,10 +164,10 @@ class SegmentFiles(Generic[EntryT, StateT]):
             records += map(self.decode_record, self._read_segment(start, end - start)[1 + index - start :])
         return records
 
-    def read_state(self, index: int) -> Snapshot[StateT]:
+    def read_state(self, index: int) -> LogSnapshot[StateT]:
         """Return the state after entry `index`."""
         if index == 0:
-            return Snapshot(self._log_format.initial_state)
+            return LogSnapshot(self._log_format.initial_state)
         start = self.get_start(index)
         return self._replay_segment(start, self._read_segment(start, index + 1 - start))
 
@@ -167,7 +175,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Return the hash of the last entry of a full segment, as the next segment's header states it."""
         return self._decode_header(self._read_segment(first_index + self.entry_count, 0)[0]).state.head_hash
 
-    def write_records(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
+    def write_records(self, snapshots: Sequence[LogSnapshot[StateT]], records: Sequence[LogRecord[EntryT]]) -> None:
         """Durably replace the entries from `records` on. Each of `snapshots` precedes the record of its index."""
         end, self._end, parent_index = self._end, None, snapshots[0].state.index
         if end is None or end[0] != parent_index:
@@ -243,7 +251,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self._disk.create_directory(self.directory)
         self._disk.write_durably(self.get_path(first_index), data[: _get_size(payloads)])
 
-    def rewrite_segment(self, records: Sequence[Record[Any]]) -> None:
+    def rewrite_segment(self, records: Sequence[LogRecord[Any]]) -> None:
         """Replace one segment with `records`, which start at its first index. The previous segment must be intact."""
         first, last = (self.decode_record(msgspec.msgpack.encode(records[index])).entry for index in (0, -1))
         data = _encode_header(self.read_state(first.index - 1)) + b"".join(map(encode_frame, records))
@@ -287,7 +295,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
     def _derive_header(self, first_index: int) -> bytes | None:
         """No hash covers a header, so a damaged one is computed from the previous segment instead of corrected."""
         if first_index == 1:
-            return _encode_header(Snapshot(self._log_format.initial_state))
+            return _encode_header(LogSnapshot(self._log_format.initial_state))
         start = first_index - self.entry_count
         with contextlib.suppress(DamagedLogError):
             if len(payloads := read_frames(self.get_path(start))) > self.entry_count:
@@ -309,12 +317,12 @@ class SegmentFiles(Generic[EntryT, StateT]):
         start = self.get_start(index + 1)
         return 0 if start > index else _get_size(self._read_segment(start, index + 1 - start))
 
-    def _decode_header(self, payload: memoryview) -> Snapshot[StateT]:
+    def _decode_header(self, payload: memoryview) -> LogSnapshot[StateT]:
         data = msgspec.msgpack.decode(payload, type=SegmentHeader).state
         state = msgspec.msgpack.decode(data, type=type(self._log_format.initial_state))
-        return Snapshot(state, msgspec.msgpack.decode(data, type=_Voters).excluded_ids)
+        return LogSnapshot(state, msgspec.msgpack.decode(data, type=_Voters).excluded_ids)
 
-    def _replay_segment(self, first_index: int, payloads: Sequence[memoryview]) -> Snapshot[StateT]:
+    def _replay_segment(self, first_index: int, payloads: Sequence[memoryview]) -> LogSnapshot[StateT]:
         try:
             snapshot = self._decode_header(payloads[0])
             for payload in payloads[1:]:
@@ -324,6 +332,6 @@ class SegmentFiles(Generic[EntryT, StateT]):
         return snapshot
 
 
-def _encode_header(snapshot: Snapshot[Any]) -> bytes:
+def _encode_header(snapshot: LogSnapshot[Any]) -> bytes:
     state = msgspec.structs.asdict(snapshot.state) | {"excluded_ids": snapshot.excluded_ids}
     return encode_frame(SegmentHeader(FORMAT_VERSION, msgspec.Raw(msgspec.msgpack.encode(state))))

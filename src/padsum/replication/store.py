@@ -21,7 +21,7 @@ from padsum.events import BlobWritten, Observer
 from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
-from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, Record, Snapshot, StateT
+from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
 from padsum.replication.segments import (
     FORMAT_VERSION,
     SegmentFiles,
@@ -98,7 +98,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.blobs = BlobFiles(directory, log_format.is_transient, disk)
         self.lock = asyncio.Lock()
         self.changed = Notifier()
-        self.snapshots = [Snapshot(log_format.initial_state)]
+        self.snapshots = [LogSnapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
         self._saved_commit = LogPosition()
         self._foreign_commits: list[LogPosition] = []
@@ -126,7 +126,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
         self._observer = observer
         # The uncommitted records and the latest committed ones, by index.
-        self._records: dict[int, Record[EntryT]] = {}
+        self._records: dict[int, LogRecord[EntryT]] = {}
         # The thread pool is not shared, so that no computation can delay a commit.
         self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(4, "replica-store")
 
@@ -205,10 +205,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         is_released = not is_active and (log_format.is_transient(entry) or is_pruned)
         return () if is_released else log_format.get_blob_digests(entry)
 
-    def list_blob_digests(self, records: Sequence[Record[EntryT]]) -> tuple[bytes, ...]:
+    def list_blob_digests(self, records: Sequence[LogRecord[EntryT]]) -> tuple[bytes, ...]:
         return tuple(digest for record in records for digest in self.log_format.get_blob_digests(record.entry))
 
-    def get_snapshot(self, index: int) -> Snapshot[StateT]:
+    def get_snapshot(self, index: int) -> LogSnapshot[StateT]:
         """`index` is that of the last committed entry or of a later one."""
         return self.snapshots[index - self.state.index]
 
@@ -302,7 +302,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._saved_commit = position
 
     async def append_records(
-        self, records: Sequence[Record[EntryT]], blobs: Mapping[bytes, bytes], *, is_proposal: bool = False
+        self, records: Sequence[LogRecord[EntryT]], blobs: Mapping[bytes, bytes], *, is_proposal: bool = False
     ) -> None:
         """Durably store `blobs`, then `records`, which replace the entries from the first different one on.
 
@@ -371,10 +371,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
             self.snapshots, self._records = [await self._read_snapshot(index)], records
         del self.snapshots[index + 1 - self.state.index :]
 
-    async def read_replaced_records(self) -> list[list[Record[EntryT]]]:
+    async def read_replaced_records(self) -> list[list[LogRecord[EntryT]]]:
         """Return each end of a log that `truncate_log` has archived."""
 
-        def read_files() -> list[list[Record[EntryT]]]:
+        def read_files() -> list[list[LogRecord[EntryT]]]:
             paths = sorted((self.directory / REPLACED_DIRECTORY_NAME).glob("*.log"))
             return [list(map(self.segments.decode_record, read_frames(path)[1:])) for path in paths]
 
@@ -415,7 +415,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
             self._records.pop(self.state.index - self._disk.cached_record_count, None)
         self.changed.notify()
 
-    async def read_records(self, first_index: int, count: int) -> list[Record[EntryT]]:
+    async def read_records(self, first_index: int, count: int) -> list[LogRecord[EntryT]]:
         """Return up to `count` records, the pending ones included."""
         indexes = range(max(first_index, 1), min(first_index + count, self.head_state.index + 1))
         recent = [self._records[index] for index in indexes if index in self._records]
@@ -510,12 +510,14 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if not self._released_index:
             self.progress = msgspec.structs.replace(self.progress, pruned_index=0, checkpoint=LogPosition())
 
-    async def _read_snapshot(self, index: int) -> Snapshot[StateT]:
+    async def _read_snapshot(self, index: int) -> LogSnapshot[StateT]:
         if index < self.state.index:
             return await self.run_in_thread(lambda: self.segments.read_state(index))
         return self.get_snapshot(index)
 
-    async def _write_records(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
+    async def _write_records(
+        self, snapshots: Sequence[LogSnapshot[StateT]], records: Sequence[LogRecord[EntryT]]
+    ) -> None:
         """A completed write extends the log even if the caller is cancelled, so that `truncate_log` archives it."""
         is_written = False
 
@@ -558,7 +560,9 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
         await self.run_write(write_file)
 
-    def _apply_records(self, parent: Snapshot[StateT], records: Sequence[Record[EntryT]]) -> list[Snapshot[StateT]]:
+    def _apply_records(
+        self, parent: LogSnapshot[StateT], records: Sequence[LogRecord[EntryT]]
+    ) -> list[LogSnapshot[StateT]]:
         snapshots = [parent]
         for record in records:
             snapshots.append(snapshots[-1].apply_entry(self.log_format, record.entry))

@@ -19,7 +19,7 @@ from padsum.replication.messages import (
     FetchRequest,
     RecordBatch,
 )
-from padsum.replication.records import LogPosition, Record, bind_entry_type
+from padsum.replication.records import LogPosition, LogRecord, bind_entry_type
 from padsum.replication.store import AnyStore
 
 # Together they hold about 32 MiB, which fills a link of 1 Gbit/s up to a round trip of 200 ms.
@@ -87,9 +87,9 @@ async def fetch_blob(sources: Iterable[Source], digest: bytes) -> bytes | None:
     return None
 
 
-async def fetch_records(source: Source, first_index: int, count: int) -> list[Record[Any]]:
+async def fetch_records(source: Source, first_index: int, count: int) -> list[LogRecord[Any]]:
     """Return exactly `count` records, with their entries still encoded and without their blobs."""
-    records: list[Record[Any]] = []
+    records: list[LogRecord[Any]] = []
     while len(records) < count:
         index, batch_count = first_index + len(records), min(count - len(records), MAX_FETCHED_RECORD_COUNT)
         records += (await _fetch_batch(source, Raw, FetchRecords(index, batch_count, with_blobs=False))).records

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from padsum.replication.records import LogPosition, Record
+from padsum.replication.records import LogPosition, LogRecord
 from padsum.replication.store import AnyStore
 
 BlobFinder = Callable[[bytes], Awaitable[bytes | None]]
@@ -25,7 +25,7 @@ async def find_incomplete_index(store: AnyStore, commit_index: int, find_blob: B
     return None
 
 
-async def find_reinstatable_records(store: AnyStore, witnessed: LogPosition, work_index: int) -> list[Record[Any]]:
+async def find_reinstatable_records(store: AnyStore, witnessed: LogPosition, work_index: int) -> list[LogRecord[Any]]:
     """Return the replaced records up to `witnessed`, if they hold work and would replace none of the present log.
 
     A witness holds only committed entries, so these were replaced as unconfirmed by mistake. The present log's last

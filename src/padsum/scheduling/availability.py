@@ -1,4 +1,4 @@
-"""The one table of each hospital's availability (journal/quorum-scheduler.md)."""
+"""The one table of each hospital's availability (journal/decisions/quorum-scheduler.md)."""
 
 from collections import deque
 from collections.abc import Collection

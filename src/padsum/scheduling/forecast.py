@@ -1,4 +1,7 @@
-"""A fluid model of the round period that the links sustain at each stripe count (journal/spanning-planner.md)."""
+"""A fluid model of the round period that the links sustain at each stripe count.
+
+See journal/decisions/spanning-planner.md.
+"""
 
 import numpy as np
 

@@ -1,4 +1,4 @@
-"""How far a round overlaps its successor (journal/quorum-scheduler.md)."""
+"""How far a round overlaps its successor (journal/decisions/quorum-scheduler.md)."""
 
 from collections import deque
 from statistics import median

@@ -1,4 +1,4 @@
-"""Which hospitals a round waits for, and which of the ready ones it invites (journal/quorum-scheduler.md).
+"""Which hospitals a round waits for, and which of the ready ones it invites (journal/decisions/quorum-scheduler.md).
 
 A round opens once its *quorum* is ready, which is a share of the roster. Below the quorum it waits for hospitals that
 are connected and training, and until a deadline also for those that have just failed: every round adds failures, so
@@ -38,7 +38,7 @@ class Delay:
     required_count: int
 
 
-class Quorum:
+class ReadinessPolicy:
     def __init__(self, table: AvailabilityTable, settings: RoundSettings) -> None:
         # The moving average of the time between two openings. Before the first, hospitals get that long to connect.
         self.cycle_s, self.sample_count = settings.interval_s + 1.0, 1
@@ -54,11 +54,11 @@ class Quorum:
     @property
     def grace_s(self) -> float:
         """How long a round that could open waits for failed hospitals."""
-        return max(OVERDUE_FACTOR * (self.cycle_s - self._settings.interval_s), self._settings.slack_s)
+        return max(OVERDUE_FACTOR * (self.cycle_s - self._settings.interval_s), self._settings.straggler_timeout_s)
 
-    def get_deadline(self, awaits_all: bool) -> float:
-        """Return when the wait for failed hospitals ends or, with `awaits_all`, that for all hospitals."""
-        if not awaits_all:
+    def get_deadline(self, requires_full_participation: bool) -> float:
+        """Return when the wait for failed hospitals ends or, with `requires_full_participation`, that for all."""
+        if not requires_full_participation:
             return self._possible_since + self.grace_s
         turnaround_s = self._table.get_turnarounds()[self._table.rows["state"] > HospitalState.ABSENT].max(initial=0)
         timeout_s = max(self._settings.timeout_s, self._settings.interval_s, OVERDUE_FACTOR * float(turnaround_s))
@@ -73,7 +73,9 @@ class Quorum:
         if math.isfinite(self._opened_at):
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
-            if self._table.returned_at < self._opened_at and now >= self.get_deadline(awaits_all=False):
+            if self._table.returned_at < self._opened_at and now >= self.get_deadline(
+                requires_full_participation=False
+            ):
                 # A wait that brought nobody back must not lengthen the next one.
                 cycle_s = min(cycle_s, max(now - self._opened_at - self.grace_s, min_cycle_s))
             self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
@@ -98,11 +100,11 @@ class Quorum:
     def choose_delay(
         self,
         states: States,
-        is_resting: Mask,
+        is_deferred: Mask,
         safe_count: int,
         period_s: float,
         is_key_limited: bool,
-        awaits_all: bool,
+        requires_full_participation: bool,
         now: float,
     ) -> Delay | None:
         """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum.
@@ -111,24 +113,24 @@ class Quorum:
         neither does waiting for training ones if recent rounds have waited for key (`is_key_limited`).
         """
         self._possible_since = min(self._possible_since, now)
-        rows, deadline = self._table.rows, self.get_deadline(awaits_all=False)
-        ready_count = int(np.count_nonzero((states == HospitalState.READY) & ~is_resting))
+        rows, deadline = self._table.rows, self.get_deadline(requires_full_participation=False)
+        ready_count = int(np.count_nonzero((states == HospitalState.READY) & ~is_deferred))
         is_absent = states == HospitalState.ABSENT
         is_connected = (states == HospitalState.TRAINING) | (states == HospitalState.BUSY)
         # A hospital that has been missing for several grace periods costs no further ones.
         missing_since = np.where(is_absent, rows["failed_at"], rows["expected_at"])
         awaited_until = np.minimum(missing_since + OVERDUE_FACTOR**2 * self.grace_s, deadline)
         overdue_at = rows["expected_at"] + (OVERDUE_FACTOR - 1) * self._table.get_turnarounds()
-        if awaits_all:
-            overdue_at = np.full_like(overdue_at, self.get_deadline(awaits_all=True))
+        if requires_full_participation:
+            overdue_at = np.full_like(overdue_at, self.get_deadline(requires_full_participation=True))
         awaited_until = np.where(is_connected, np.maximum(awaited_until, overdue_at), awaited_until)
-        is_awaited = (is_absent | is_connected) & ~is_resting & (now < awaited_until)
+        is_awaited = (is_absent | is_connected) & ~is_deferred & (now < awaited_until)
         expected_count = ready_count + int(np.count_nonzero(is_awaited))
-        roster_count = _count_roster(states) - int(np.count_nonzero(is_resting))
+        roster_count = _count_roster(states) - int(np.count_nonzero(is_deferred))
         quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
         # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
         quorum = max(quorum, safe_count) if now < deadline else quorum
-        self.required_count = expected_count if awaits_all else min(quorum, expected_count)
+        self.required_count = expected_count if requires_full_participation else min(quorum, expected_count)
         if ready_count < self.required_count:
             ends_at = awaited_until[is_awaited]
             return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)
@@ -154,7 +156,7 @@ class Quorum:
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
 
-    def select_resting(
+    def select_deferred(
         self, states: States, safe_count: int, usual_upload_s: float, max_upload_s: float, now: float
     ) -> Mask:
         """Return the hospitals that this round does not invite. A round lasts as long as its slowest upload.
@@ -175,8 +177,8 @@ class Quorum:
         needed_s = np.sort(uploads_s[is_connected & (uploads_s <= max_upload_s)])[:needed_count]
         window_s = uploads_s[is_due & (uploads_s <= max_upload_s)].max(initial=needed_s.max(initial=usual_upload_s))
         window_s = np.sort(uploads_s[is_connected])[:safe_count].max(initial=window_s)
-        is_resting: Mask = ~is_due & (uploads_s > window_s)
-        return is_resting
+        is_deferred: Mask = ~is_due & (uploads_s > window_s)
+        return is_deferred
 
 
 def _count_roster(states: States) -> int:

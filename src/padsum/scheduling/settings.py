@@ -26,11 +26,11 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     scheme: SchemeName = "striped"
     # 0 is the complete graph. A sparse graph costs less key, but still loses a round to one late dropout, so
-    # `graph` is for comparisons only (journal/key-cost.md).
+    # `graph` is for comparisons only (journal/decisions/key-cost.md).
     graph_degree: int = 0
     interval_s: float = 180.0
     timeout_s: float = 25.0
-    # 1 turns overlap off (journal/overlapping-rounds.md).
+    # 1 turns overlap off (journal/decisions/overlapping-rounds.md).
     max_active_rounds: int = MAX_ACTIVE_ROUND_COUNT
     # The aggregators that hospitals are spread over. 0 prefers the leader, and None decides by the load.
     aggregator_count: int | None = None
@@ -52,7 +52,7 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     @property
-    def slack_s(self) -> float:
+    def straggler_timeout_s(self) -> float:
         """How long paced rounds wait for slow or failed sites, since their time is free and their key is not."""
         return min(self.interval_s / 10, self.timeout_s / 4)
 

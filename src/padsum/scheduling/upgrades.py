@@ -1,4 +1,4 @@
-"""Chooses the links whose upgrade would gain most (journal/spanning-planner.md)."""
+"""Chooses the links whose upgrade would gain most (journal/decisions/spanning-planner.md)."""
 
 import numpy as np
 

@@ -62,7 +62,7 @@ async def _accept_sockets(
     """Handshakes start with the newest connection, one per iteration of the event loop.
 
     In the order of arrival, an overloaded server would reach each client only after that one's timeout, and the retries
-    would keep it overloaded (journal/overload.md).
+    would keep it overloaded (journal/decisions/overload.md).
     """
     waiting: deque[socket.socket] = deque()
     connections = _anonymous_connections.setdefault(listener, {})

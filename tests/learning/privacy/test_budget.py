@@ -205,9 +205,9 @@ def test_honest_leader_finds_a_limit_after_any_number_of_lost_rounds(kind):
     budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(20)]
     for attempt in range(100):
         weights = {index: budget.get_weight(progress) for index, budget in enumerate(budgets)}
-        weight_limit, uninvited_ids = choose_weight_limit(weights, 20, 12)
-        assert weight_limit >= NEGLIGIBLE_LIMIT and len(uninvited_ids) <= 2
-        for index in weights.keys() - uninvited_ids - {attempt % 20}:
+        weight_limit, holder_only_ids = choose_weight_limit(weights, 20, 12)
+        assert weight_limit >= NEGLIGIBLE_LIMIT and len(holder_only_ids) <= 2
+        for index in weights.keys() - holder_only_ids - {attempt % 20}:
             budgets[index].reserve_round(progress)
             budgets[index].charge_upload(progress, weight_limit)
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from padsum.coordinator.ledgers import (
     add_lost_costs,
     awaits_lost_costs,
-    find_raised_model,
+    build_reconciled_model,
     get_reported_progress,
     record_job_start,
     wait_for_summaries,
@@ -67,7 +67,9 @@ def collect_lost_costs(model, witnesses):
         for witness in witnesses:
             with suppress(JobRefusedError):  # It may have accepted a lost revision.
                 witness.check_job(model)
-        raised = find_raised_model(create_leader(model, [witness.summarize_ledger(model) for witness in witnesses]))
+        raised = build_reconciled_model(
+            create_leader(model, [witness.summarize_ledger(model) for witness in witnesses])
+        )
         model = model if raised is None else load_model(raised.serialize())
     assert raised is None
     return model
@@ -159,7 +161,7 @@ def test_converted_job_takes_the_costs_that_an_earlier_releases_recovery_has_los
     converted = earlier.update_job(JOB)
     leader = create_leader(converted, [item.summarize_ledger(converted) for item in witnesses], last_saved_id=1001)
     assert awaits_lost_costs(leader)
-    assert find_raised_model(leader).spent_cost == pytest.approx(lost.spent_cost)
+    assert build_reconciled_model(leader).spent_cost == pytest.approx(lost.spent_cost)
 
 
 @pytest.mark.parametrize("later_job_count", [0, 1, 2])
@@ -171,9 +173,9 @@ def test_forfeited_reservations_of_a_job_count_only_if_a_recovery_has_followed_i
         model = record_job_start(create_leader(model, []), create_model(JOB, previous=model.progress))
         contributor.check_job(model)
     leader = create_leader(load_model(model.serialize()), [contributor.summarize_ledger(model)] * 2)
-    assert find_raised_model(leader) is None
+    assert build_reconciled_model(leader) is None
     leader.state = replace(leader.state, forced_recovery_term=2)
-    assert find_raised_model(leader) is not None
+    assert build_reconciled_model(leader) is not None
 
 
 @pytest.mark.xfail(strict=True, reason="a report does not tell forfeited reservations from lost uploads")
@@ -185,7 +187,7 @@ def test_forfeited_reservations_are_not_lost_costs_of_a_recovered_or_earlier_job
     if has_next_job:
         contributor.check_job(model := create_model(JOB, previous=model.progress))
     leader = create_leader(model, [contributor.summarize_ledger(model)] * 2, 1001 if has_next_job else 1)
-    assert find_raised_model(leader) is None
+    assert build_reconciled_model(leader) is None
 
 
 def compute_repeated_centering_weights():
@@ -196,7 +198,7 @@ def compute_repeated_centering_weights():
     for budget, progress in itertools.product(budgets[:35], [centering, training, training]):
         budget.reserve_round(progress)
         budget.charge_upload(progress)
-    raised = centering.raise_costs({centering.job_id: budgets[0].summarize_ledger(centering.job_id).costs})
+    raised = centering.merge_costs({centering.job_id: budgets[0].summarize_ledger(centering.job_id).costs})
     for budget in budgets:
         budget.synchronize_ledger(raised, 0)
     return {index: budget.get_weight(raised) for index, budget in enumerate(budgets)}
@@ -204,9 +206,9 @@ def compute_repeated_centering_weights():
 
 def test_hospitals_that_missed_the_lost_rounds_do_not_lower_the_weight_of_repeated_centering():
     weights = compute_repeated_centering_weights()
-    weight_limit, uninvited_ids = choose_weight_limit(weights, 40, 14)
+    weight_limit, holder_only_ids = choose_weight_limit(weights, 40, 14)
     assert weight_limit > 0.5
-    assert uninvited_ids == set(range(35, 40))
+    assert holder_only_ids == set(range(35, 40))
     assert choose_weight_limit(weights, 40, 36)[1] == set()
 
 
@@ -218,7 +220,9 @@ def test_repeated_centering_has_weight_if_it_needs_a_hospital_that_missed_the_lo
 def test_active_rounds_are_not_taken_for_lost_ones(witnesses):
     model = run_rounds(create_model(JOB), witnesses, 2)
     upload_update(witnesses[0], model)
-    assert find_raised_model(create_leader(model, [witnesses[0].summarize_ledger(model)], last_saved_id=1001)) is None
+    assert (
+        build_reconciled_model(create_leader(model, [witnesses[0].summarize_ledger(model)], last_saved_id=1001)) is None
+    )
 
 
 @pytest.mark.parametrize(
@@ -248,7 +252,7 @@ def test_one_hospital_invents_no_job_and_no_cost_above_the_budget():
     job_id, costs = model.progress.job_id, {"train": 1e6}
     malformed = LedgerSummary(job_id, unlogged_costs={"no ID": costs, "def": {"no split": 1.0}})
     summaries = [LedgerSummary(job_id, costs, unlogged_costs={"abc": costs}), malformed, malformed]
-    raised = load_model(find_raised_model(create_leader(model, summaries)).serialize())
+    raised = load_model(build_reconciled_model(create_leader(model, summaries)).serialize())
     assert raised.progress.lost_costs == {job_id: {"train": model.progress.budget}}
 
 

@@ -41,7 +41,7 @@ class HospitalProcess:
         self._updates.handle_model(model, True, closed_round_count or model.progress.closed_round_count)
 
     def upload_update(self, round_id):
-        self._updates.trains_ahead = True
+        self._updates.is_pipelined = True
         assert self._updates.start_computation(self._model, 0, 0.0)
         self._updates.handle_contribution(self._contributor.compute(self._model), 0.0)
         self._updates.release_contribution(10.0)

@@ -9,7 +9,7 @@ from padsum.events import PadsUsed
 from padsum.masking.errors import PadExpiredError
 from padsum.protocol.hospital.effects import DrawPads, Send
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Publish, Resend, Snapshot
+from padsum.protocol.messages import ModelSnapshot, Publish, Resend
 from padsum.protocol.round_messages import Decline, Open, Upload
 from padsum.scheduling.stock import LinkStock
 from tests.protocol.scripting import Encoder, Script, TrainingModel
@@ -43,10 +43,10 @@ def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
     hospital, round_id = script.hospitals[0], script.draw[0].round_id
     model = TrainingModel(((0, (1,) * TrainingModel.task.length),)) if is_replaced else TrainingModel()
     version = ModelVersion(0, 100, model.digest)
-    hospital.handle_message(0, Snapshot(model.serialize()))
-    hospital.handle_message(0, replace(hospital.welcome, version=version, active_round_ids=(round_id,)))
+    hospital.handle_message(0, ModelSnapshot(model.serialize()))
+    hospital.handle_message(0, replace(hospital.acceptance, version=version, active_round_ids=(round_id,)))
     script.finish_draw()
-    assert hospital.welcome.version == version
+    assert hospital.acceptance.version == version
     assert len(script.get_in_transit(0, Upload)) == (not is_replaced)
     assert len(script.get_in_transit(0, Decline)) == is_replaced
 

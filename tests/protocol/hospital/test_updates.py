@@ -14,7 +14,7 @@ DURATION = 100
 PLAN_DELAY, MASK_DELAY = 10, 40
 
 
-def run_hospital(min_period, trains_ahead=True):
+def run_hospital(min_period, is_pipelined=True):
     """Return the times of the plans, the age of each update at its plan, and the number of computations."""
     encoder = SimpleNamespace(
         choose_duration=lambda *_: DURATION, encode=lambda *_: None, record_round_outcome=lambda _: None
@@ -24,7 +24,7 @@ def run_hospital(min_period, trains_ahead=True):
         TrainingModel(),
         SimpleNamespace(round_id=1, encoding=b"", plan_hash=b"plan", policy=POLICY),
     )
-    updates.trains_ahead = trains_ahead
+    updates.is_pipelined = is_pipelined
     plan_times, ages, computation_count, plan_at = [], [], 0, None
     for now in range(5000):
         updates.release_contribution(now)
@@ -51,9 +51,9 @@ def test_training_limits_the_period_only_by_its_own_duration_and_no_update_is_wa
     assert max(ages[-10:]) <= max(min_period, DURATION) + LEAD_TIME * DURATION
 
 
-@pytest.mark.parametrize(("min_period", "trains_ahead"), [(400, True), (0, False)])
-def test_computation_follows_the_masking_unless_rounds_wait_for_it(min_period, trains_ahead):
-    plan_times, ages, _ = run_hospital(min_period, trains_ahead)
+@pytest.mark.parametrize(("min_period", "is_pipelined"), [(400, True), (0, False)])
+def test_computation_follows_the_masking_unless_rounds_wait_for_it(min_period, is_pipelined):
+    plan_times, ages, _ = run_hospital(min_period, is_pipelined)
     assert ages[-1] == plan_times[-1] - plan_times[-2] - MASK_DELAY
 
 

@@ -10,7 +10,7 @@ from padsum.protocol.leader.health import (
     FIRST_QUARANTINE_S,
     FIRST_SUSPENSION_S,
     LINK_FAILURE_LIMIT,
-    Health,
+    HospitalHealth,
     RoundObservations,
 )
 from padsum.protocol.leader.pad_sets import PadSet
@@ -26,7 +26,7 @@ def observe_round(health, now, missing_pads=(), corrupt_pads=(), failures=None):
 
 
 def test_corrupt_link_is_quarantined_for_a_doubling_time_until_it_works():
-    health = Health()
+    health = HospitalHealth()
     assert observe_round(health, 0, corrupt_pads=[(5, 2)]) == [LinkQuarantined((2, 5), FIRST_QUARANTINE_S)]
     assert health.get_blocked_links(FIRST_QUARANTINE_S - 1) == {(2, 5)}
     assert not health.get_blocked_links(FIRST_QUARANTINE_S)
@@ -37,13 +37,13 @@ def test_corrupt_link_is_quarantined_for_a_doubling_time_until_it_works():
 
 
 def test_undelivered_pads_quarantine_a_link_only_when_they_repeat():
-    health = Health()
+    health = HospitalHealth()
     event_counts = [len(observe_round(health, 0, missing_pads=[(1, 2)])) for _ in range(LINK_FAILURE_LIMIT)]
     assert event_counts == [0] * (LINK_FAILURE_LIMIT - 1) + [1]
 
 
 def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
-    health, pads = Health(), [pad for pad in ALL_PADS if pad[0] == 3]
+    health, pads = HospitalHealth(), [pad for pad in ALL_PADS if pad[0] == 3]
     assert observe_round(health, 0, corrupt_pads=pads) == []
     [event] = observe_round(health, 1, corrupt_pads=pads)
     assert isinstance(event, HospitalSuspended)
@@ -53,7 +53,7 @@ def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
 
 
 def test_failure_of_most_hospitals_suspends_none():
-    health = Health()
+    health = HospitalHealth()
     for now in range(3):
         observe_round(health, now, failures=dict.fromkeys(HOSPITAL_IDS[:20], "no link has key"))
     assert health.get_suspended_ids(3) == set()
@@ -68,7 +68,7 @@ def observe_fault(health, hospital_id, now, is_fatal=False):
 
 
 def test_intermittent_fault_stays_named_and_excludes_nobody():
-    health = Health()
+    health = HospitalHealth()
     observe_fault(health, 3, now=0)
     observe_round(health, 1000)
     assert list(health.hospital_penalties) == [3] and "response in round 9" in health.hospital_penalties[3].reason
@@ -78,14 +78,14 @@ def test_intermittent_fault_stays_named_and_excludes_nobody():
 
 
 def test_fault_that_costs_a_round_suspends_for_a_doubling_time():
-    health = Health()
+    health = HospitalHealth()
     durations_s = [observe_fault(health, 3, now, is_fatal=True)[-1].duration_s for now in (0, 10_000)]
     assert durations_s == [FIRST_FAULT_SUSPENSION_S, 2 * FIRST_FAULT_SUSPENSION_S]
     assert health.get_suspended_ids(11_000) == {3}
 
 
 def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
-    health = Health()
+    health = HospitalHealth()
     observe_round(health, 0, corrupt_pads=[(sender_id, 23) for sender_id in range(15)])
     assert list(health.hospital_penalties) == [23] and not health.link_penalties
 
@@ -108,7 +108,7 @@ def run_search(health, is_wrong, round_count, is_statistic_round=False):
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 @pytest.mark.parametrize("faulty_ids", [{0}, {11}, {23}, {3, 14}, {0, 1}, {7, 22}])
 def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_probability):
-    health, generator = Health(), random.Random(min(faulty_ids))
+    health, generator = HospitalHealth(), random.Random(min(faulty_ids))
     rounds = run_search(health, lambda ids: any(generator.random() < fault_probability for _ in ids & faulty_ids), 1500)
     assert health.hospital_penalties.keys() == faulty_ids
     assert rounds[-1] == (set(HOSPITAL_IDS) - faulty_ids, False)
@@ -116,7 +116,7 @@ def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_pro
 
 @pytest.mark.parametrize("faulty_id", range(0, 24, 4))
 def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_rounds(faulty_id):
-    health, generator, outcomes = Health(), random.Random(faulty_id), []
+    health, generator, outcomes = HospitalHealth(), random.Random(faulty_id), []
 
     def is_wrong(member_ids):
         outcomes.append(faulty_id in member_ids and generator.random() < 0.05)
@@ -128,7 +128,7 @@ def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_ro
 
 
 def test_hospital_that_spoils_every_twentieth_round_is_found_among_40():
-    search, suspended_ids = Health().suspects, []
+    search, suspended_ids = HospitalHealth().suspects, []
     for round_id in range(1, 1601):
         draw = search.draw_exclusions(round_id, range(40), 28)
         is_included = draw is None or 3 not in draw.excluded_ids
@@ -138,7 +138,7 @@ def test_hospital_that_spoils_every_twentieth_round_is_found_among_40():
 
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(fault_probability):
-    health, generator = Health(), random.Random(0)
+    health, generator = HospitalHealth(), random.Random(0)
     rounds = run_search(health, lambda _: generator.random() < fault_probability, 1000)
     assert not health.hospital_penalties
     assert all(is_probe == (fault_probability == 1) for _, is_probe in rounds[-500:])
@@ -146,24 +146,24 @@ def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(
 
 def test_one_wrong_sum_costs_a_few_rounds():
     outcomes = iter([True])
-    rounds = run_search(Health(), lambda _: next(outcomes, False), 60)
+    rounds = run_search(HospitalHealth(), lambda _: next(outcomes, False), 60)
     assert sum(is_probe for _, is_probe in rounds) <= 6
     assert rounds[-1] == (set(HOSPITAL_IDS), False)
 
 
 def test_exclusions_end_after_two_wrong_sums_without_a_cause():
     outcomes = iter([True, *[False] * 98, True])
-    rounds = run_search(Health(), lambda _: next(outcomes, False), 300)
+    rounds = run_search(HospitalHealth(), lambda _: next(outcomes, False), 300)
     assert rounds[-50:] == [(set(HOSPITAL_IDS), False)] * 50
 
 
 @pytest.mark.parametrize("faulty_ids", [{0}, {11}, {3, 14}])
 def test_statistic_round_is_a_probe_until_it_has_every_healthy_hospital_and_no_other(faulty_ids):
-    _, *rounds = run_search(Health(), faulty_ids.intersection, 300, is_statistic_round=True)
+    _, *rounds = run_search(HospitalHealth(), faulty_ids.intersection, 300, is_statistic_round=True)
     assert next(member_ids for member_ids, is_probe in rounds if not is_probe) == set(HOSPITAL_IDS) - faulty_ids
 
 
 def test_wrong_sums_that_no_hospital_causes_do_not_stop_a_statistic_round():
     generator = random.Random(0)
-    rounds = run_search(Health(), lambda _: generator.random() < 0.3, 400, is_statistic_round=True)
+    rounds = run_search(HospitalHealth(), lambda _: generator.random() < 0.3, 400, is_statistic_round=True)
     assert not any(is_probe for _, is_probe in rounds[-100:])

@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from padsum.protocol.leader.latency import MIN_SLACK_S, PhaseTimer
+from padsum.protocol.leader.latency import MIN_STRAGGLER_TIMEOUT_S, PhaseTimer
 
 
 def test_deadline_follows_the_majority():
@@ -12,7 +12,7 @@ def test_deadline_follows_the_majority():
     assert timer.deadline == math.inf
     for hospital_id in range(5, 9):
         timer.record_arrival(hospital_id, 97.0 + hospital_id)
-    assert timer.deadline == pytest.approx(104.0 + MIN_SLACK_S)
+    assert timer.deadline == pytest.approx(104.0 + MIN_STRAGGLER_TIMEOUT_S)
 
 
 def test_repeated_answers_count_once_and_disconnections_lower_the_majority():

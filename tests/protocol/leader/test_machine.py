@@ -1,6 +1,6 @@
 from padsum.masking.policy import Policy
 from padsum.protocol.leader.effects import Fence, Send
-from padsum.protocol.leader.machine import MAX_WELCOMES_PER_POLL, Leader
+from padsum.protocol.leader.machine import MAX_ACCEPTANCES_PER_POLL, Leader
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import NONCE_BYTES, Hello, StockReport
 from padsum.protocol.roster import Member, Roster, sign_roster
@@ -32,7 +32,7 @@ def test_expired_key_accumulates_across_reconnections_and_restarts():
     assert totals == [100, 150, 150, 200]
 
 
-def test_restarted_hospitals_are_welcomed_after_one_fence_and_a_few_per_poll():
+def test_restarted_hospitals_are_accepted_after_one_fence_and_a_few_per_poll():
     leader = create_leader()
     for hospital_id in range(HOSPITAL_COUNT):
         leader.handle_hello(hospital_id, create_hello(), 0.0)
@@ -41,7 +41,7 @@ def test_restarted_hospitals_are_welcomed_after_one_fence_and_a_few_per_poll():
     batches = [leader.poll(1.0)]
     while leader.deadline <= 1.0:
         batches.append(leader.poll(1.0))
-    assert max(map(len, batches)) == MAX_WELCOMES_PER_POLL
+    assert max(map(len, batches)) == MAX_ACCEPTANCES_PER_POLL
     effects = [effect for batch in batches for effect in batch]
     assert {type(effect) for effect in effects} == {Send}
     assert [key for effect in effects for key in effect.hospital_ids] == list(range(HOSPITAL_COUNT))

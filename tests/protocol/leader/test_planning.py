@@ -78,9 +78,9 @@ def test_faulty_hospitals_are_suspended_during_probes_and_stay_so_under_the_next
     spoiled_limits = [msgspec.msgpack.decode(item.encoding) for item in bodies if {2, 9} & set(item.participant_ids)]
     assert spoiled_limits.count(1.0) < 0.3 * len(spoiled_limits)
     assert script.save_rounds(30) == (1.0, healthy_ids)
-    memory = script.leader.export_memory(script.now)
+    memory = script.leader.export_scheduler_state(script.now)
     script.replace_leader()
-    script.leader.import_memory(memory, 0.0, script.now)
+    script.leader.import_scheduler_state(memory, 0.0, script.now)
     assert script.save_rounds(5) == (1.0, healthy_ids)
 
 

@@ -58,7 +58,7 @@ def _accept_any_term(store_append, self, view):
 
 def _count_from_log(_, max_number, reports, evidence):
     """The older the log, the higher the number."""
-    age_s = evidence.wall_time - select_source(reports).local.lineage.work.wall_time
+    age_s = evidence.wall_time - select_source(reports).local.lineage.last_model_entry.wall_time
     return max_number + RECOVERY_JUMP + int(MAX_IDS_PER_S * max(age_s, 0))
 
 

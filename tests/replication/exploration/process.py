@@ -13,7 +13,7 @@ from padsum.replication.machine.handover import Handover
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.proposer import Proposer
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Milestone
+from padsum.replication.messages import EntrySummary
 from padsum.replication.records import LogPosition
 
 REPLICA_IDS = (0, 1, 2)
@@ -32,8 +32,8 @@ class Entry(Struct, frozen=True):
     entry_hash: str
     excluded_ids: tuple
     version: int
-    work: Milestone = Milestone()
-    recovery: Milestone = Milestone()
+    work: EntrySummary = EntrySummary()
+    recovery: EntrySummary = EntrySummary()
     saved_version: int = 0
 
     @property
@@ -77,7 +77,7 @@ def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0):
     # Ballots repeat once a majority has lost writes, so the label has the leader's process too.
     label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.incarnation[0]}{kind}={version}/"
     position = LogPosition(parent.index + 1, parent.entry_hash + label)
-    milestone = Milestone(position, leader.term, version, wall_time)
+    entry_summary = EntrySummary(position, leader.term, version, wall_time)
     entry = replace(
         parent,
         index=position.index,
@@ -85,8 +85,8 @@ def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0):
         entry_hash=position.entry_hash,
         excluded_ids=parent.excluded_ids if excluded_ids is None else excluded_ids,
         version=version,
-        work=milestone if kind in "WR" else parent.work,
-        recovery=milestone if kind == "R" else parent.recovery,
+        work=entry_summary if kind in "WR" else parent.work,
+        recovery=entry_summary if kind == "R" else parent.recovery,
         saved_version=version if kind == "W" else parent.saved_version,
     )
     leader.propose_entry(entry, (), own.local.committed.index)

@@ -11,7 +11,7 @@ from padsum.replication.machine.context import Observation
 from padsum.replication.machine.ordering import is_loss_accepted
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Degradation, Lineage, LocalState, Milestone
+from padsum.replication.messages import Degradation, EntrySummary, Lineage, LocalState
 from padsum.replication.records import Ballot, LogPosition
 from tests.replication.exploration.process import (
     NO_ENTRY,
@@ -94,7 +94,7 @@ class World(Struct):
     forced_at: int = 0
     max_version: int = 0
     # The entry that the witnesses present. Without one they are absent, or have old disks.
-    witnessed: Milestone | None = None
+    witnessed: EntrySummary | None = None
 
     def list_actions(self):
         """Yield each step that can happen without a fault or a timer."""
@@ -204,8 +204,8 @@ class World(Struct):
         if any(node.machine and node.machine.view.own.may_force for node in self.nodes):
             self.wall_time = self.forced_at = self.wall_time + 1
 
-    def connect_witnesses(self, milestone):
-        self.witnessed = milestone
+    def connect_witnesses(self, entry_summary):
+        self.witnessed = entry_summary
         for key in REPLICA_IDS:
             self._poll(key)
 
@@ -318,7 +318,7 @@ class World(Struct):
     def _truncate_log(self, key, index):
         node = self.nodes[key]
         for record in node.log[index : node.commit_index]:
-            if record.entry.is_work and record.entry.work.wall_time >= self.forced_at:
+            if record.entry.is_work and record.entry.last_model_entry.wall_time >= self.forced_at:
                 raise InvariantError(f"a committed entry is lost: replica {key} drops {record.entry.entry_hash}")
         self._update(key, log=node.log[:index], commit_index=min(node.commit_index, index))
 
@@ -393,19 +393,19 @@ class World(Struct):
 
 def _get_recovery(log):
     last = log[-1].entry if log else NO_ENTRY
-    return Milestone(LogPosition(), last.recovery.term, last.version, last.recovery.wall_time)
+    return EntrySummary(LogPosition(), last.recovery.term, last.version, last.recovery.wall_time)
 
 
 def _observe_node(node, missing):
     log, commit_index = node.log, node.commit_index
     peers = tuple([report for report in node.reports if report not in (None, DOWN)])
-    positions = {report.local.lineage.work.position for report in peers}
+    positions = {report.local.lineage.last_model_entry.position for report in peers}
     positions |= {report.local.lineage.missing.position for report in peers if report.local.lineage.missing}
     held_positions = frozenset(position for position in positions if _contains(log, position))
     last = log[-1].entry if log else NO_ENTRY
     lineage = Lineage(
-        work=log[commit_index - 1].entry.work if commit_index else Milestone(),
-        last_work=last.work.position,
+        last_model_entry=log[commit_index - 1].entry.last_model_entry if commit_index else EntrySummary(),
+        head_model_position=last.last_model_entry.position,
         recovery=_get_recovery(log),
         saved_id=last.saved_version,
         missing=missing,

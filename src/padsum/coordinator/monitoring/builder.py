@@ -113,7 +113,7 @@ class StatusBuilder:
         leader, sessions = term.leader, term.leader.sessions
         if self.links is None or self.links.term != leader.term or now >= self.links.expires_at:
             self.links = analyze_links(leader, now)
-        connected_ids = sessions.get_welcomed_ids()
+        connected_ids = sessions.get_accepted_ids()
         training_s = sessions.get_training_duration(connected_ids) if connected_ids else 0.0
         return LeaderFindings(
             key_source_problems=term.key_relay.get_problems(),

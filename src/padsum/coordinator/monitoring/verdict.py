@@ -1,4 +1,6 @@
-"""The health verdict, which `padsum status`, the page, /health and the alerts all show (journal/health-verdict.md).
+"""The health verdict, which `padsum status`, the page, /health and the alerts all show.
+
+See journal/decisions/health-verdict.md.
 
 It follows from the state of the nodes and links, and not from what the scheduler waits for, which between paced rounds
 is only the clock.

@@ -1,4 +1,4 @@
-"""The built-in backbone: two layers of fixed random convolutions. See journal/backbones.md."""
+"""The built-in backbone: two layers of fixed random convolutions. See journal/decisions/backbones.md."""
 
 from typing import Final
 

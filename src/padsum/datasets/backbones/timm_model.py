@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from padsum.datasets.backbones.backbone import DEFAULT_IMAGE_SIZE, BackboneError
 
 _STAGE_COUNT: Final = 3
-_BATCH_PIXEL_COUNT: Final = 4 * 224**2  # Larger batches of activations leave the cache (journal/data-import.md).
+_BATCH_PIXEL_COUNT: Final = (
+    4 * 224**2
+)  # Larger batches of activations leave the cache (journal/decisions/data-import.md).
 
 
 class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
@@ -35,7 +37,7 @@ class TimmBackbone:
     """A model from timm's registry, which downloads and caches the weights.
 
     A convolutional network gives the spatial means of its last three stages, because the last one alone is specific to
-    the pretraining classes (journal/backbones.md). A transformer (fixed input size) gives its pooled output.
+    the pretraining classes (journal/decisions/backbones.md). A transformer (fixed input size) gives its pooled output.
     """
 
     channel_count = 1

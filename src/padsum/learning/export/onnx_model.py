@@ -1,4 +1,4 @@
-"""Backbone and head as one ONNX graph from images to probabilities. See journal/onnx-export.md."""
+"""Backbone and head as one ONNX graph from images to probabilities. See journal/decisions/onnx-export.md."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""Test metrics with 95% intervals from the federation's noisy sums. See journal/balanced-statistics.md."""
+"""Test metrics with 95% intervals from the federation's noisy sums. See journal/decisions/balanced-statistics.md."""
 
 from collections.abc import Sequence
 from typing import Final

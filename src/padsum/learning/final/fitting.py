@@ -1,7 +1,7 @@
 """The likelihood ratio and the thresholds of each label, from the noisy sum of the calibration round.
 
 Two normal distributions are fitted to the classes' curves and the AUC. Free curves would follow the noise, and give
-extreme slopes (journal/calibration.md).
+extreme slopes (journal/decisions/calibration.md).
 """
 
 import math

@@ -1,4 +1,6 @@
-"""Smooth monotone curves for the metrics that are ratios, such as the AUPRC. See journal/balanced-statistics.md.
+"""Smooth monotone curves for the metrics that are ratios, such as the AUPRC.
+
+See journal/decisions/balanced-statistics.md.
 
 Isotonic regression would turn noise in the negatives' flat tail into false positives. Here the probit of each curve is
 a line plus small bumps, with a normal prior on the coefficients and Laplace's approximation of their posterior.

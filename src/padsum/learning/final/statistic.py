@@ -1,4 +1,4 @@
-"""The sum of a calibration or test round. See journal/balanced-statistics.md.
+"""The sum of a calibration or test round. See journal/decisions/balanced-statistics.md.
 
 Each label has one row. With a hospital's weight w (`balancing`), it holds w, w * (2 * AUC - 1), the sum of the squared
 patient weights, and w * (2 * share - 1) for the negatives' and then the positives' share below each threshold.

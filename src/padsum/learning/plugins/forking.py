@@ -1,7 +1,7 @@
 """Scores each patient in a process of its own, forked from a worker whose plug-in has seen no record.
 
 A score then depends on one patient alone, whatever the plug-in does with batches or state, and a crash or a hang costs
-only that patient's scores. See journal/patient-independence.md.
+only that patient's scores. See journal/decisions/patient-independence.md.
 """
 
 import math

@@ -1,4 +1,5 @@
-"""The built-in head's training values under the hospital bound. journal/class-contrast.md proves their sensitivity.
+"""The built-in head's training values under the hospital bound. journal/decisions/class-contrast.md proves their
+sensitivity.
 
 Per label, they are a weight times the difference between the classes' means of one vector that reads no label. So no
 model can make their sign follow a prevalence.

@@ -1,4 +1,6 @@
-"""The bound on a whole hospital's values, which hides its size and prevalences. See journal/hospital-statistics.md.
+"""The bound on a whole hospital's values, which hides its size and prevalences.
+
+See journal/decisions/hospital-statistics.md.
 
 Norms are in units of one patient's sensitivity. A projection onto a ball is non-expansive, so it keeps that.
 """
@@ -27,7 +29,7 @@ _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # A smaller roster needs all of its weight for a defined report. A larger one gives each hospital less, down to a share
-# that hides a case mix from a model that recognizes the hospital's images (journal/roster-weight.md).
+# that hides a case mix from a model that recognizes the hospital's images (journal/bugs/roster-weight.md).
 FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
 # Lower factors leave small sites without a defined evaluation or a calibration, or widen the AUC interval.

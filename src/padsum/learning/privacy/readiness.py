@@ -23,7 +23,7 @@ class ReadinessSchedule:
     """Keeps the reported duration on one point of the grid, although the true one varies from round to round.
 
     Without a margin, the share of the rounds just above a grid point would measure the size finely. The margin is
-    secret, so that a step of the reported duration marks no particular size. See journal/training-time.md.
+    secret, so that a step of the reported duration marks no particular size. See journal/decisions/training-time.md.
     """
 
     def __init__(self, min_duration_s: float = 0.0) -> None:

@@ -1,4 +1,4 @@
-"""Users' PyTorch modules, trained with per-patient clipping. See journal/torch-modules.md."""
+"""Users' PyTorch modules, trained with per-patient clipping. See journal/decisions/torch-modules.md."""
 
 from padsum.learning.pytorch.network import TorchModel
 

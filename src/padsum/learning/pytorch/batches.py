@@ -1,7 +1,7 @@
 """Batches of one fixed shape, in which a row's index follows from the row's own content.
 
 A kernel's rounding depends on the batch's shape and on a row's index, and a forged model can amplify it until it
-decides the result. Here neither depends on another row. See journal/patient-independence.md.
+decides the result. Here neither depends on another row. See journal/decisions/patient-independence.md.
 """
 
 import logging

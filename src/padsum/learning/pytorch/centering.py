@@ -1,4 +1,4 @@
-"""Local centering of a dense layer's summed gradient. See journal/balanced-training.md."""
+"""Local centering of a dense layer's summed gradient. See journal/decisions/balanced-training.md."""
 
 import math
 from typing import Final

@@ -30,7 +30,7 @@ from padsum.learning.pytorch.tracing import trace_function
 from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescription, TrainerContext, TrainerError
 
 MAX_CACHE_BYTES: Final = 4 * 2**30
-# Larger batches need more padding, and smaller ones more calls (journal/patient-independence.md).
+# Larger batches need more padding, and smaller ones more calls (journal/decisions/patient-independence.md).
 _MAX_BATCH_SIZE: Final = 128
 _BATCH_INPUT_COUNT: Final = 2**18
 _CACHED_INPUTS_COUNT: Final = 3  # One per split.

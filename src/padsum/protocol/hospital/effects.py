@@ -35,7 +35,7 @@ class Send:
 
 
 @dataclass(frozen=True)
-class Record:
+class RecordEvent:
     event: Event
 
 
@@ -50,7 +50,7 @@ class Persist:
     """Fsync `state`. Only if that succeeds, carry out `dependents`."""
 
     state: DurableState
-    dependents: tuple[Send | Record, ...]
+    dependents: tuple[Send | RecordEvent, ...]
 
 
 @dataclass(frozen=True)
@@ -109,5 +109,14 @@ class InstallRoster:
 
 
 Effect = (
-    Send | Record | RecordUpdate | Persist | DrawPads | FetchPads | VoidPads | ReportStock | Compute | InstallRoster
+    Send
+    | RecordEvent
+    | RecordUpdate
+    | Persist
+    | DrawPads
+    | FetchPads
+    | VoidPads
+    | ReportStock
+    | Compute
+    | InstallRoster
 )

@@ -18,6 +18,7 @@ from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
 from padsum.masking.layout import build_scheme
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
+from padsum.protocol.assignments import MemberAssignment, verify_boot_nonce
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.checks import check_plan
@@ -27,30 +28,29 @@ from padsum.protocol.hospital.effects import (
     FetchPads,
     InstallRoster,
     Persist,
-    Record,
+    RecordEvent,
     RecordUpdate,
     ReportStock,
     Send,
     VoidPads,
 )
-from padsum.protocol.hospital.following import Following
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
+from padsum.protocol.hospital.session import LeaderSession
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
-from padsum.protocol.invitations import Invitation, verify_boot_nonce
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
     Abstention,
     Beacon,
     CoordinatorMessage,
     Hello,
+    ModelSnapshot,
     Publish,
     Resend,
     RosterOffer,
-    Snapshot,
+    SessionAccepted,
     Status,
     StockLifetime,
-    Welcome,
     Witness,
 )
 from padsum.protocol.model import Model
@@ -111,12 +111,12 @@ class Hospital:
         clock: Callable[[], float],
         get_abstention: Callable[[], Abstention | None] = lambda: None,
     ) -> None:
-        self.following = Following()
+        self.session = LeaderSession()
         self.roster = signed_roster.roster
         self._signed_roster = signed_roster
         self.deadline = math.inf
         self._identity = identity
-        # The job of the last process, for a Witness: a restarted hospital has no model until a leader welcomes it.
+        # The job of the last process, for a Witness: a restarted hospital has no model until a leader accepts it.
         self.stored_job_id = ""
         self._versions = versions
         self._updates = updates
@@ -124,7 +124,7 @@ class Hospital:
         self._backlog = Backlog()
         self._get_abstention = get_abstention
         self._effects: list[Effect] = []
-        self.welcome: Welcome | None = None
+        self.acceptance: SessionAccepted | None = None
         # By ascending round ID.
         self._rounds: dict[int, _ActiveRound] = {}
         self._last_plan_round_id = 0
@@ -141,11 +141,11 @@ class Hospital:
     def handle_message(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         if isinstance(message, Beacon):
             self._handle_beacon(coordinator_id, message)
-        elif coordinator_id != self.following.leader_id:
+        elif coordinator_id != self.session.leader_id:
             return
-        elif isinstance(message, Snapshot) or (isinstance(message, Publish) and not self.following.is_welcomed):
+        elif isinstance(message, ModelSnapshot) or (isinstance(message, Publish) and not self.session.is_accepted):
             self._versions.buffer_catch_up(message)
-        elif self.following.is_welcomed or isinstance(message, Welcome):
+        elif self.session.is_accepted or isinstance(message, SessionAccepted):
             try:
                 self._handle_leader_message(message)
                 self._updates.model_current_at = self._backlog.get_arrival_time(self._clock())
@@ -156,14 +156,16 @@ class Hospital:
                     self._effects.append(Send(Decline(round_id, truncate_text(error), is_holding=False)))
                 else:
                     # This hospital and the leader disagree on the model; a new session resolves that.
-                    self.following.end_session()
+                    self.session.end_session()
 
     def build_witness(self) -> Witness:
         model = self._versions.model
         return Witness(self._versions.durable.witness, self.stored_job_id if model is None else model.task.task_id)
 
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
-        self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
+        self._effects.append(
+            RecordEvent(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error)))
+        )
 
     def handle_roster(self, signed_roster: SignedRoster) -> None:
         """Take a roster that the leader has not delivered. Raise ProtocolError if it is forged or forked."""
@@ -172,7 +174,7 @@ class Hospital:
 
     def handle_disconnect(self, coordinator_id: int) -> None:
         """Active rounds are kept, because a new session or a new leader can finish them without new key."""
-        self.following.handle_disconnect(coordinator_id)
+        self.session.handle_disconnect(coordinator_id)
 
     def handle_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> None:
         if pads:
@@ -205,7 +207,7 @@ class Hospital:
         self._updates.handle_contribution(result, self._clock())
 
     def handle_stock(self, request: ReportStock, stock: LinkStock) -> None:
-        # A Welcome during the read has made the next report due.
+        # A SessionAccepted during the read has made the next report due.
         self._is_reading_stock, self._has_reported_stock = (
             False,
             self._has_reported_stock or self._report_stock_at > -math.inf,
@@ -221,33 +223,33 @@ class Hospital:
         self._start_training(now)
         successor_at = self._updates.successor_at
         self.deadline = min(self.deadline, self._updates.release_at, successor_at if successor_at > now else math.inf)
-        if self.welcome is not None and self.following.is_welcomed:
-            self._report_readiness(self.welcome, now)
-            self._report_stock(self.welcome, now)
+        if self.acceptance is not None and self.session.is_accepted:
+            self._report_readiness(self.acceptance, now)
+            self._report_stock(self.acceptance, now)
         effects, self._effects = self._effects, []
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
 
     def _address_effect(self, effect: Effect) -> Effect | None:
         if isinstance(effect, Persist):
             dependents = map(self._address_effect, effect.dependents)
-            return Persist(effect.state, tuple(item for item in dependents if isinstance(item, Send | Record)))
+            return Persist(effect.state, tuple(item for item in dependents if isinstance(item, Send | RecordEvent)))
         if isinstance(effect, Send) and effect.coordinator_id is None:
-            return replace(effect, coordinator_id=self.following.leader_id) if self.following.is_welcomed else None
+            return replace(effect, coordinator_id=self.session.leader_id) if self.session.is_accepted else None
         return effect
 
     def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
-        if self.following.handle_beacon(coordinator_id, beacon, self._clock()):
+        if self.session.handle_beacon(coordinator_id, beacon, self._clock()):
             self._backlog.end_backlog(self._clock())
             self._effects.append(Send(witness := self.build_witness(), coordinator_id))
             model = self._versions.model
             ready_task_id = model.task.task_id if model and self._can_offer_update(model, self._clock()) else ""
             hello = Hello(
-                term=self.following.term,
+                term=self.session.term,
                 boot_nonce=self._identity.boot_nonce,
                 is_confirmed=self._versions.is_confirmed,
                 roster_version=self.roster.version,
                 model_digest=b"" if model is None else model.digest,
-                session_number=self.following.session_number,
+                session_number=self.session.session_number,
                 round_ids=tuple(self._rounds),
                 key_lifetime_s=statistics.median_low(self._identity.key_lifetimes_s),
                 min_key_lifetime_s=min(self._identity.key_lifetimes_s),
@@ -265,14 +267,14 @@ class Hospital:
 
     def _handle_leader_message(self, message: CoordinatorMessage) -> None:
         match message:
-            case Welcome():
-                self._handle_welcome(message)
+            case SessionAccepted():
+                self._handle_acceptance(message)
             case StockLifetime(lifetime_s):
                 self._stock_lifetime_s, self._report_stock_at = lifetime_s, -math.inf
             case Open(plan):
                 self._seen_plan_round_id = plan.round_id
-                self._handle_plan(plan, message.invitation)
-                self._updates.trains_ahead = message.trains_ahead
+                self._handle_plan(plan, message.assignment)
+                self._updates.is_pipelined = message.is_pipelined
             case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
                 messages = round_.sent_messages
                 self._effects += [item for item in messages if needs_upload or not isinstance(item.message, Upload)]
@@ -291,26 +293,26 @@ class Hospital:
             self._effects.append(InstallRoster(offered))
         return is_newer
 
-    def _handle_welcome(self, welcome: Welcome) -> None:
-        if welcome.signed_roster is not None:
-            self._adopt_roster(welcome.signed_roster)
-        if welcome.roster_version is not None and welcome.roster_version < self.roster.version:
-            self._effects.append(Send(RosterOffer(self._signed_roster), self.following.leader_id))
+    def _handle_acceptance(self, acceptance: SessionAccepted) -> None:
+        if acceptance.signed_roster is not None:
+            self._adopt_roster(acceptance.signed_roster)
+        if acceptance.roster_version is not None and acceptance.roster_version < self.roster.version:
+            self._effects.append(Send(RosterOffer(self._signed_roster), self.session.leader_id))
         previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot
-        self._effects += self._versions.handle_welcome(welcome)
-        if welcome.witness_entry is not None:
-            self._effects.append(self._versions.persist_witness(welcome.witness_entry))
-        self.welcome, self._sent_status = welcome, None
-        self._stock_lifetime_s, self._report_stock_at = welcome.stock_lifetime_s, -math.inf
-        self._has_reported_stock &= self.following.is_welcomed
+        self._effects += self._versions.handle_acceptance(acceptance)
+        if acceptance.witness_entry is not None:
+            self._effects.append(self._versions.persist_witness(acceptance.witness_entry))
+        self.acceptance, self._sent_status = acceptance, None
+        self._stock_lifetime_s, self._report_stock_at = acceptance.stock_lifetime_s, -math.inf
+        self._has_reported_stock &= self.session.is_accepted
         self._seen_plan_round_id = self._drawn_round_id = 0
-        self._discard_rounds(self._rounds.keys() - set(welcome.active_round_ids))
-        self.following.handle_welcome()
-        self._end_rounds(welcome.ended_round_id, welcome.included_round_id)
-        self._updates.record_listed_round(welcome.listed_round_id)
+        self._discard_rounds(self._rounds.keys() - set(acceptance.active_round_ids))
+        self.session.handle_acceptance()
+        self._end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
+        self._updates.record_listed_round(acceptance.listed_round_id)
         if (model := self._versions.model) is not None:
             is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
-            self._updates.handle_model(model, is_descendant, welcome.closed_round_count)
+            self._updates.handle_model(model, is_descendant, acceptance.closed_round_count)
             # Otherwise the participants of one plan could each compute on a model of the leader's choice.
             for round_ in self._rounds.values():
                 round_.claims_update &= is_descendant
@@ -326,7 +328,7 @@ class Hospital:
         if self._versions.model is not None:
             self._updates.handle_model(self._versions.model, True, body.closed_round_count)
 
-    def _handle_plan(self, plan: RoundPlan, invitation: Invitation) -> None:
+    def _handle_plan(self, plan: RoundPlan, assignment: MemberAssignment) -> None:
         identity, model = self._identity, self._versions.model
         if plan.round_id in self._rounds and self._rounds[plan.round_id].content.plan.plan_hash == plan.plan_hash:
             return
@@ -338,10 +340,10 @@ class Hospital:
         if self._get_abstention() == "left":
             raise ProtocolError("this hospital has left the federation")
         check_plan(plan, identity.policy, self.roster, model)
-        verify_boot_nonce(plan, identity.hospital_id, identity.boot_nonce, invitation.nonce_proof)
+        verify_boot_nonce(plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof)
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
         is_contributor = identity.hospital_id in plan.layout.contributor_ids
-        request = round_.request_pads(invitation.skipped_ids) if is_contributor else None
+        request = round_.request_pads(assignment.skipped_ids) if is_contributor else None
         self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_), plan.round_id
         self._recent_plans.append(plan)
         self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
@@ -359,7 +361,7 @@ class Hospital:
             layout.skip_limit,
             prime=round_.prime,
         )
-        self._effects.append(Record(event))
+        self._effects.append(RecordEvent(event))
         if request is not None:
             self._has_offered_update = False
             is_ready = self._rounds[plan.round_id].claims_update = self._has_unclaimed_update(model, self._clock())
@@ -378,7 +380,7 @@ class Hospital:
         update, vector = self._updates.take_update(model, round_.plan)
         upload_effects = round_.mask_update(vector, pads, skipped_ids, model)
         event = UpdateMasked(round_.round_id, update.update_id, update.base_round_id, skipped_ids)
-        return [RecordUpdate(round_.round_id, vector), Record(event), *upload_effects]
+        return [RecordUpdate(round_.round_id, vector), RecordEvent(event), *upload_effects]
 
     def _add_round_effects(self, round_: _ActiveRound, effects: list[Effect]) -> None:
         sends = (effect for effect in effects if isinstance(effect, Send))
@@ -427,24 +429,24 @@ class Hospital:
 
     def _can_offer_update(self, model: Model, now: float) -> bool:
         """The leader must not plan with the buffered key of an earlier session."""
-        if self._identity.buffers_key and not (self.following.is_welcomed and self._has_reported_stock):
+        if self._identity.buffers_key and not (self.session.is_accepted and self._has_reported_stock):
             return False
         return self._has_unclaimed_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
 
     def _start_training(self, now: float) -> None:
         model = self._versions.model
-        if model is None or self.welcome is None or not self.welcome.is_job_running or self._get_abstention():
+        if model is None or self.acceptance is None or not self.acceptance.is_job_running or self._get_abstention():
             return
-        if self.following.leader_id is None and model.can_overlap(1):
+        if self.session.leader_id is None and model.can_overlap(1):
             # Training during an outage makes the hospital ready as soon as it reconnects.
-            self._updates.trains_ahead = True
+            self._updates.is_pipelined = True
         if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
             # Training needs no fsync, so it starts ahead of one.
             self._effects.insert(0, computation)
 
-    def _report_readiness(self, welcome: Welcome, now: float) -> None:
+    def _report_readiness(self, acceptance: SessionAccepted, now: float) -> None:
         model = self._versions.model
-        is_ready = model is not None and welcome.is_job_running and self._can_offer_update(model, now)
+        is_ready = model is not None and acceptance.is_job_running and self._can_offer_update(model, now)
         status = Status(
             ended_round_id=self._ended_round_id,
             task_id="" if model is None else model.task.task_id,
@@ -467,11 +469,11 @@ class Hospital:
             status = msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight, ledger=ledger)
             self._effects.append(Send(status))
 
-    def _report_stock(self, welcome: Welcome, now: float) -> None:
+    def _report_stock(self, acceptance: SessionAccepted, now: float) -> None:
         if self._is_reading_stock:
             return
         if now >= self._report_stock_at:
-            self._is_reading_stock, self._report_stock_at = True, now + welcome.report_interval_s
+            self._is_reading_stock, self._report_stock_at = True, now + acceptance.report_interval_s
             identity = self._identity
             member_ids = self.roster.hospital_ids if identity.has_higher_peers(self.roster) else ()
             peer_ids = tuple(sorted(key for key in member_ids if key > identity.hospital_id))

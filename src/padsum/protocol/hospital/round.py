@@ -15,7 +15,7 @@ from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_list, verify_confirmations
-from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record, Send, VoidPads
+from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, RecordEvent, Send, VoidPads
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
@@ -37,7 +37,7 @@ from padsum.protocol.round_messages import (
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically
 
 
-def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Record:
+def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> RecordEvent:
     key_ids = tuple(pad.key_id for pad in pads.values())
     operation: Literal["enc_keys", "dec_keys"] = "enc_keys" if isinstance(request, DrawPads) else "dec_keys"
     request_times: tuple[float, ...] = ()
@@ -45,13 +45,15 @@ def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -
         request_times = tuple(
             request.requested_at if pad.requested_at is None else pad.requested_at for pad in pads.values()
         )
-    return Record(PadsReceived(request.round_id, operation, tuple(pads), key_ids, request.requested_at, request_times))
+    return RecordEvent(
+        PadsReceived(request.round_id, operation, tuple(pads), key_ids, request.requested_at, request_times)
+    )
 
 
 def destroy_pads(round_id: int, pads: list[Pad]) -> list[Effect]:
     for pad in pads:
         pad.destroy()
-    return [Record(PadsDestroyed(round_id, tuple(pad.key_id for pad in pads)))] if pads else []
+    return [RecordEvent(PadsDestroyed(round_id, tuple(pad.key_id for pad in pads)))] if pads else []
 
 
 def _get_expiry_time(pads: list[Pad]) -> float:
@@ -135,7 +137,7 @@ class HospitalRound:
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
         return [
-            Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)),
+            RecordEvent(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)),
             Send(upload, expires_at=_get_expiry_time(ordered_pads), model=model),
         ]
 
@@ -180,7 +182,7 @@ class HospitalRound:
             Send(Acknowledge(self.round_id, usable_ids, missing_ids, (*corrupt_ids, *request.unauthentic_ids))),
         ]
 
-    def confirm_list(self, message: Close) -> tuple[Record, Send]:
+    def confirm_list(self, message: Close) -> tuple[RecordEvent, Send]:
         """This process confirms one list per plan, and no other process has the plan's boot nonce."""
         self._require_holder()
         body = message.entry.body
@@ -195,7 +197,7 @@ class HospitalRound:
         macs = (self._authenticator.create_mac("list", key, self._list_digest) for key in self.plan.layout.holder_ids)
         # A pad whose tag is still pending is being fetched.
         can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
-        return Record(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
+        return RecordEvent(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
 
     def handle_unmask(self, message: Unmask) -> list[Effect]:
         if self._participant_ids is None:
@@ -226,8 +228,8 @@ class HospitalRound:
         destruction = self._destroy_secrets()
         self._response = Send(Response(self.round_id, payload), expires_at=_get_expiry_time(pads + self._drawn_pads))
         return [
-            Record(PadsUsed(self.round_id, "response", sender_ids, tuple(pad.key_id for pad in pads), used_at)),
-            Record(ResponseSent(self.round_id, self.plan.plan_hash, self._participant_ids, self._signer_ids)),
+            RecordEvent(PadsUsed(self.round_id, "response", sender_ids, tuple(pad.key_id for pad in pads), used_at)),
+            RecordEvent(ResponseSent(self.round_id, self.plan.plan_hash, self._participant_ids, self._signer_ids)),
             self._response,
             *destruction,
         ]
@@ -240,9 +242,9 @@ class HospitalRound:
     def end(self) -> list[Effect]:
         return [*self._destroy_secrets(), VoidPads(self.round_id, self._unfetched_key_ids)]
 
-    def _record_invalid_macs(self, purpose: str, sender_ids: Collection[int]) -> Record:
+    def _record_invalid_macs(self, purpose: str, sender_ids: Collection[int]) -> RecordEvent:
         reason = f"the {purpose} MAC is invalid for hospital_ids={sorted(sender_ids)}"
-        return Record(MessageRefused("leader", self.round_id, truncate_text(reason)))
+        return RecordEvent(MessageRefused("leader", self.round_id, truncate_text(reason)))
 
     def _find_sender_ids(self, expected_ids: Collection[int]) -> tuple[int, ...] | None:
         """Return whose pads the response needs, or None if a pad or this hospital's own share is missing."""

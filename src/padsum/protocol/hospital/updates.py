@@ -18,9 +18,9 @@ from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 MAX_PENDING_COUNT = 2
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 60.0
-# In multiples of the training's duration (journal/round-cpu.md): with a shorter period, the next computation starts
-# when a plan claims the last one's update. With one below MAX_LEAD_PERIOD it starts LEAD_TIME before the expected plan,
-# which makes its model that much older.
+# In multiples of the training's duration (journal/decisions/round-cpu.md): with a shorter period, the next computation
+# starts when a plan claims the last one's update. With one below MAX_LEAD_PERIOD it starts LEAD_TIME before the
+# expected plan, which makes its model that much older.
 MAX_OVERLAP_PERIOD = 2.0
 MAX_LEAD_PERIOD = 1.5
 LEAD_TIME = 0.35
@@ -117,7 +117,7 @@ class Updates:
         # From when the next computation may start although the ready update has not been masked.
         self.successor_at = math.inf
         # Whether the leader expects to open the next round before the last one has ended.
-        self.trains_ahead = False
+        self.is_pipelined = False
         # When the leader's last message arrived. The hospital's model may have been replaced since.
         self.model_current_at = math.inf
         self.max_staleness_s = max_staleness_s
@@ -181,11 +181,11 @@ class Updates:
         return is_fresh or (update.base_digest == model.digest and not has_active_rounds)
 
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
-        """Unless `trains_ahead`, training waits for the outcome of the last upload and starts from the next version."""
-        is_busy = self._computing is not None or (self._pending_round_id is not None and not self.trains_ahead)
+        """Unless `is_pipelined`, training waits for the outcome of the last upload and starts from the next version."""
+        is_busy = self._computing is not None or (self._pending_round_id is not None and not self.is_pipelined)
         if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished:
             return None
-        if self.can_offer(model, now, has_active_rounds=False) and not (self.trains_ahead and now >= self.successor_at):
+        if self.can_offer(model, now, has_active_rounds=False) and not (self.is_pipelined and now >= self.successor_at):
             return None
         self.successor_at = math.inf
         self._update_count += 1

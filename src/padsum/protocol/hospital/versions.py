@@ -7,9 +7,9 @@ from typing import Any
 from padsum.events import VersionAdopted, VersionShown
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import MAX_STEP_COUNT, apply_step
-from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record
+from padsum.protocol.hospital.effects import DurableState, Effect, Persist, RecordEvent
 from padsum.protocol.log import Entry, ModelVersion, RosterChanged, RoundSaved
-from padsum.protocol.messages import Publish, Snapshot, Welcome
+from padsum.protocol.messages import ModelSnapshot, Publish, SessionAccepted
 from padsum.protocol.model import Model
 
 
@@ -21,12 +21,12 @@ class Versions:
         self.model: Model | None = None
         self.is_confirmed = False
         self._load_model = load_model
-        self._snapshot: Snapshot | None = None
+        self._snapshot: ModelSnapshot | None = None
         self._missed_steps: deque[Publish] = deque(maxlen=MAX_STEP_COUNT)
 
-    def buffer_catch_up(self, message: Snapshot | Publish) -> None:
-        """Keep a message for the next Welcome."""
-        if isinstance(message, Snapshot):
+    def buffer_catch_up(self, message: ModelSnapshot | Publish) -> None:
+        """Keep a message for the next SessionAccepted."""
+        if isinstance(message, ModelSnapshot):
             self._snapshot = message
         else:
             self._missed_steps.append(message)
@@ -35,11 +35,14 @@ class Versions:
     def has_snapshot(self) -> bool:
         return self._snapshot is not None
 
-    def handle_welcome(self, welcome: Welcome) -> list[Effect]:
-        snapshot, steps = self._snapshot, list(self._missed_steps)[-welcome.step_count :] if welcome.step_count else []
+    def handle_acceptance(self, acceptance: SessionAccepted) -> list[Effect]:
+        snapshot, steps = (
+            self._snapshot,
+            list(self._missed_steps)[-acceptance.step_count :] if acceptance.step_count else [],
+        )
         self._snapshot = None
         self._missed_steps.clear()
-        version, known = welcome.version, self.durable.version
+        version, known = acceptance.version, self.durable.version
         if version.position < known.position or (version.position == known.position and version != known):
             raise ProtocolError(
                 f"the leader's model version round_id={version.round_id} does not follow this hospital's "
@@ -53,7 +56,7 @@ class Versions:
         was_confirmed, self.is_confirmed = self.is_confirmed, True
         if model is None or (was_confirmed and version == known):
             return []
-        entry = welcome.version_entry
+        entry = acceptance.version_entry
         is_saved_round = entry is not None and isinstance(entry.body, RoundSaved)
         return self._install(
             model, version, entry, was_confirmed and is_saved_round and version.round_id > known.round_id
@@ -82,7 +85,7 @@ class Versions:
         self.model = model
         self._update_durable(version, entry)
         event_type = VersionShown if is_shown else VersionAdopted
-        return [Persist(self.durable, (Record(event_type(version.round_id, version.digest)),))]
+        return [Persist(self.durable, (RecordEvent(event_type(version.round_id, version.digest)),))]
 
     def _update_durable(self, version: ModelVersion, entry: Entry | None) -> None:
         entries = [candidate for candidate in (entry, self.durable.witness) if candidate is not None]

@@ -36,7 +36,7 @@ class FetchPartialSums:
 
 
 @dataclass(frozen=True)
-class DistrustAggregator:
+class QuarantineAggregator:
     """Have this aggregator forward uploads instead of adding them."""
 
     aggregator_id: int
@@ -53,8 +53,8 @@ class DecodeSum:
 
 
 @dataclass(frozen=True)
-class Record:
+class RecordEvent:
     event: Event
 
 
-Effect = Send | Commit | Fence | FetchPartialSums | DistrustAggregator | DecodeSum | Record
+Effect = Send | Commit | Fence | FetchPartialSums | QuarantineAggregator | DecodeSum | RecordEvent

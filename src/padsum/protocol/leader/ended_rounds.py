@@ -2,7 +2,7 @@
 
 import math
 
-from padsum.protocol.leader.latency import MIN_SLACK_S
+from padsum.protocol.leader.latency import MIN_STRAGGLER_TIMEOUT_S
 from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.timing import Timing
@@ -36,7 +36,7 @@ class EndedRounds:
         for round_id, (round_, ended_at) in list(self._rounds.items()):
             # A holder that has reported the round's end will not answer any more.
             awaited_ids = self._sessions.select_lagging_ids(round_.get_unanswered_ids(), round_id)
-            due_at = ended_at + MIN_SLACK_S
+            due_at = ended_at + MIN_STRAGGLER_TIMEOUT_S
             if not self._timing.transferring_ids.isdisjoint(awaited_ids):
                 due_at += ended_at - round_.started_at
             if awaited_ids and now < due_at:

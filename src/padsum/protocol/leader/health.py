@@ -16,7 +16,7 @@ FIRST_QUARANTINE_S = 60.0
 FIRST_SUSPENSION_S = 5.0
 # Both double with each repetition, up to this multiple.
 MAX_PENALTY_FACTOR = 60
-# A hospital whose wrong symbols have cost a round is left out for many rounds, at any usual cadence.
+# A hospital whose wrong symbols have cost a round is suspended for many rounds, at any usual cadence.
 FIRST_FAULT_SUSPENSION_S = 3600.0
 # Faults of memory are often intermittent, so rounds without one do not end their report. No suspension outlasts it.
 FAULT_REPORT_S = 86400.0
@@ -68,7 +68,7 @@ class Penalty:
         self.ends_at = max(self.ends_at, now + self.duration_s)
 
 
-class Health:
+class HospitalHealth:
     """A penalty stays listed, and named in the status, until its link or hospital has worked again."""
 
     def __init__(self, seed: int = 0) -> None:
@@ -82,7 +82,7 @@ class Health:
     def get_suspended_ids(self, now: float) -> set[int]:
         return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
 
-    def export_memory(self, now: float) -> FaultMemory:
+    def export_scheduler_state(self, now: float) -> FaultMemory:
         """A successor would otherwise spend dozens of rounds to find the same faulty hospitals."""
         return {
             hospital_id: (penalty.reason, penalty.duration_s, min(penalty.ends_at - now, penalty.duration_s))
@@ -90,7 +90,7 @@ class Health:
             if now < penalty.ends_at and penalty.duration_s >= FIRST_FAULT_SUSPENSION_S
         }
 
-    def import_memory(self, memory: FaultMemory, exported_at: float) -> None:
+    def import_scheduler_state(self, memory: FaultMemory, exported_at: float) -> None:
         for hospital_id, (reason, duration_s, remaining_s) in memory.items():
             ends_at = exported_at + remaining_s
             self.hospital_penalties[hospital_id] = Penalty(reason, 0, duration_s, ends_at, ends_at)

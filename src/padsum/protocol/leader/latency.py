@@ -1,15 +1,15 @@
-"""The timeout of a phase, which follows that phase's own answers (journal/round-timeouts.md)."""
+"""The timeout of a phase, which follows that phase's own answers (journal/decisions/round-timeouts.md)."""
 
 import math
 from collections.abc import Iterable
 
 MAJORITY_FRACTION = 0.6
 # One lost packet delays an answer by about this much.
-MIN_SLACK_S = 0.3
+MIN_STRAGGLER_TIMEOUT_S = 0.3
 
 
 class PhaseTimer:
-    """Once most hospitals have answered, the rest get as long again, plus MIN_SLACK_S."""
+    """Once most hospitals have answered, the rest get as long again, plus MIN_STRAGGLER_TIMEOUT_S."""
 
     def __init__(self, awaited_ids: Iterable[int], min_timeout_s: float, now: float) -> None:
         self.pending_ids = set(awaited_ids)
@@ -34,4 +34,4 @@ class PhaseTimer:
         majority_count = MAJORITY_FRACTION * (self._arrival_count + len(self.pending_ids))
         if self.deadline == math.inf and self._arrival_count >= majority_count:
             self.expected_end_at = 2 * now - self.started_at
-            self.deadline = max(self.expected_end_at + MIN_SLACK_S, self.started_at + self._min_timeout_s)
+            self.deadline = max(self.expected_end_at + MIN_STRAGGLER_TIMEOUT_S, self.started_at + self._min_timeout_s)

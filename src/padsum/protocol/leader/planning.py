@@ -11,8 +11,8 @@ import numpy as np
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
-from padsum.protocol.invitations import PlannedRound, create_planned_round
-from padsum.protocol.leader.health import Health
+from padsum.protocol.assignments import PlannedRound, create_planned_round
+from padsum.protocol.leader.health import HospitalHealth
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.suspects import Draw
 from padsum.protocol.leader.timing import Timing
@@ -28,7 +28,13 @@ from padsum.scheduling.scheduler import Scheduler
 
 class RoundPlanner:
     def __init__(
-        self, term: int, policy: Policy, sessions: Sessions, scheduler: Scheduler, health: Health, timing: Timing
+        self,
+        term: int,
+        policy: Policy,
+        sessions: Sessions,
+        scheduler: Scheduler,
+        health: HospitalHealth,
+        timing: Timing,
     ) -> None:
         self.widths = WidthController()
         self.next_decision_at = -math.inf
@@ -70,7 +76,7 @@ class RoundPlanner:
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
-        uninvited_ids = self._choose_uninvited(round_id, model, suspended_ids)
+        holder_only_ids = self._choose_holder_only_ids(round_id, model, suspended_ids)
         scheduler = self._scheduler
         task = self._narrow_task(model, self._count_contributors())
         scheduler.report_interval_s = sessions.report_interval_s
@@ -86,8 +92,8 @@ class RoundPlanner:
             partial(compute_pad_bytes, model.task),
             self._health.get_blocked_links(now),
             excluded_ids=suspended_ids.intersection(live_ids),
-            awaits_all=model.is_statistic_round,
-            uninvited_ids=uninvited_ids,
+            requires_full_participation=model.is_statistic_round,
+            holder_only_ids=holder_only_ids,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
@@ -123,7 +129,7 @@ class RoundPlanner:
         self._invites_all = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
         self._last_wait = wait
 
-    def _choose_uninvited(self, round_id: int, model: Model, suspended_ids: Set[int]) -> set[int]:
+    def _choose_holder_only_ids(self, round_id: int, model: Model, suspended_ids: Set[int]) -> set[int]:
         """Set `weight_limit` and `draw`, and return the hospitals that they keep from sending an update."""
         self.weight_limit, self.draw, suspects = 1.0, None, self._health.suspects
         if not self._low_weights and not suspects.is_active:
@@ -132,11 +138,11 @@ class RoundPlanner:
         candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
         weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
         min_count = len(candidate_ids) if self._invites_all else self._min_participants
-        self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), min_count)
+        self.weight_limit, holder_only_ids = choose_weight_limit(weights, len(candidate_ids), min_count)
         self.draw = suspects.draw_exclusions(
-            round_id, candidate_ids - uninvited_ids, min_count, model.is_statistic_round
+            round_id, candidate_ids - holder_only_ids, min_count, model.is_statistic_round
         )
-        return uninvited_ids if self.draw is None else uninvited_ids | self.draw.excluded_ids
+        return holder_only_ids if self.draw is None else holder_only_ids | self.draw.excluded_ids
 
     def _count_contributors(self) -> int:
         """If too few are ready for a round, the scheduler can only preview one, in which every holder contributes."""

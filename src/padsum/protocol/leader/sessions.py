@@ -11,7 +11,7 @@ import numpy as np
 
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.leader.latency import MIN_SLACK_S
+from padsum.protocol.leader.latency import MIN_STRAGGLER_TIMEOUT_S
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
@@ -58,7 +58,7 @@ class Session:
     model_digest: bytes
     roster_version: int
     round_ids: set[int]
-    is_welcomed: bool = False
+    is_accepted: bool = False
     status: Status | None = None
     # The last plan that asked for an update, and that request until the upload arrives.
     contributor_round_id: int = 0
@@ -85,7 +85,7 @@ class Sessions:
         self._sessions: dict[int, Session] = {}
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
         self._expiry_reports: dict[int, int] = {}
-        self._unwelcomed_hellos: dict[int, Hello] = {}
+        self._pending_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
         self._key_lifetimes: KeyLifetimes | None = None
         self._ended_round_ids = deque([0] * (MAX_ACTIVE_ROUND_COUNT + 1), maxlen=MAX_ACTIVE_ROUND_COUNT + 1)
@@ -104,12 +104,12 @@ class Sessions:
         self.member_ids, self._key_lifetimes = sorted(self.roster.hospital_ids), None
         for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
             self.remove_session(hospital_id)
-        budget_s, slack_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.slack_s
+        budget_s, straggler_timeout_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.straggler_timeout_s
         self.max_silence_s = MIN_SILENCE_LIMIT_S * max(budget_s / MIN_REPORT_INTERVAL_S, 1)
-        # Paced rounds wait for `slack_s` anyway, so they need to notice a silence no sooner.
-        paced_s = MIN_REPORT_INTERVAL_S * min(slack_s / MIN_SILENCE_LIMIT_S, 1)
+        # Paced rounds wait for `straggler_timeout_s` anyway, so they need to notice a silence no sooner.
+        paced_s = MIN_REPORT_INTERVAL_S * min(straggler_timeout_s / MIN_SILENCE_LIMIT_S, 1)
         self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
-        self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, slack_s / 2)
+        self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, straggler_timeout_s / 2)
 
     def get_session(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
@@ -125,14 +125,14 @@ class Sessions:
 
     def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
         self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version, {*hello.round_ids})
-        self._unwelcomed_hellos[hospital_id] = hello
+        self._pending_hellos[hospital_id] = hello
         if hello.policy is not None and self._policy.find_shortfall(hello.policy):
             self.stricter_policies[hospital_id] = hello.policy
         self._key_lifetimes = None
 
     def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
         if heartbeat.is_receiving:
-            self._receiving_until[hospital_id] = now + 2 * self.heartbeat_interval_s + MIN_SLACK_S
+            self._receiving_until[hospital_id] = now + 2 * self.heartbeat_interval_s + MIN_STRAGGLER_TIMEOUT_S
         else:
             self._receiving_until.pop(hospital_id, None)
 
@@ -142,21 +142,21 @@ class Sessions:
         self._expiry_reports[hospital_id] = expired_bytes
 
     def remove_session(self, hospital_id: int) -> bool:
-        self._unwelcomed_hellos.pop(hospital_id, None)
+        self._pending_hellos.pop(hospital_id, None)
         self.stricter_policies.pop(hospital_id, None)
         self._receiving_until.pop(hospital_id, None)
         self._key_lifetimes = None
         return self._sessions.pop(hospital_id, None) is not None
 
-    def get_welcomed_ids(self) -> list[int]:
-        return [hospital_id for hospital_id, session in self._sessions.items() if session.is_welcomed]
+    def get_accepted_ids(self) -> list[int]:
+        return [hospital_id for hospital_id, session in self._sessions.items() if session.is_accepted]
 
     def get_receiving_ids(self, now: float) -> set[int]:
         self._receiving_until = {key: until for key, until in self._receiving_until.items() if now < until}
         return set(self._receiving_until)
 
     def get_pending_hellos(self) -> list[tuple[int, Hello]]:
-        return list(self._unwelcomed_hellos.items())
+        return list(self._pending_hellos.items())
 
     def get_boot_nonces(self, hospital_ids: Iterable[int]) -> dict[int, bytes]:
         return {hospital_id: self._sessions[hospital_id].hello.boot_nonce for hospital_id in sorted(hospital_ids)}
@@ -194,7 +194,7 @@ class Sessions:
     def has_plan(self, hospital_id: int, plan: RoundPlan) -> bool:
         """Return whether the hospital is connected, has received `plan`, and has not restarted since."""
         session = self._sessions.get(hospital_id)
-        return session is not None and session.is_welcomed and plan.round_id in session.round_ids
+        return session is not None and session.is_accepted and plan.round_id in session.round_ids
 
     def select_planned_ids(self, plan: RoundPlan) -> list[int]:
         return [hospital_id for hospital_id in sorted(plan.layout.member_ids) if self.has_plan(hospital_id, plan)]
@@ -213,17 +213,17 @@ class Sessions:
         }
 
     def record_round_end(self, round_id: int, model_digest: bytes, overdue_ids: Container[int]) -> None:
-        """Call this when the round's outcome is sent to all welcomed hospitals."""
+        """Call this when the round's outcome is sent to all accepted hospitals."""
         self._ended_round_ids.append(round_id)
         for hospital_id, session in self._sessions.items():
             session.round_ids.discard(round_id)
-            if session.is_welcomed:
+            if session.is_accepted:
                 session.model_digest = model_digest
             if hospital_id in overdue_ids:
                 session.overdue_round_id = round_id
 
-    def record_welcome(self, hospital_id: int) -> Hello | None:
-        """Return the Hello that the Welcome answers, or None if it follows a job or roster change."""
+    def record_acceptance(self, hospital_id: int) -> Hello | None:
+        """Return the Hello that the SessionAccepted answers, or None if it follows a job or roster change."""
         session = self._sessions[hospital_id]
-        session.is_welcomed, session.status = True, None
-        return self._unwelcomed_hellos.pop(hospital_id, None)
+        session.is_accepted, session.status = True, None
+        return self._pending_hellos.pop(hospital_id, None)

@@ -7,7 +7,7 @@ from padsum.masking.coder import MaskedSum
 from padsum.masking.errors import FieldError, TagError
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.leader.effects import DistrustAggregator, Effect, FetchPartialSums, Send
+from padsum.protocol.leader.effects import Effect, FetchPartialSums, QuarantineAggregator, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.listing import Listing
 from padsum.protocol.manifests import verify_manifest
@@ -173,7 +173,7 @@ class Summation(Listing):
             return [commit]
         aggregator_ids = sorted({self._requests[sender_ids] for sender_ids in wrong_groups})
         reason = f"its partial sum of round_id={self._plan.round_id} is not that of the requested uploads"
-        effects: list[Effect] = [DistrustAggregator(aggregator_id, reason) for aggregator_id in aggregator_ids]
+        effects: list[Effect] = [QuarantineAggregator(aggregator_id, reason) for aggregator_id in aggregator_ids]
         for aggregator_id in aggregator_ids:
             effects += self.remove_aggregator(aggregator_id, now)
         self.deadline = now

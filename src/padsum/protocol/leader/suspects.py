@@ -2,7 +2,7 @@
 
 After such a failure, plans exclude hospitals at random. For a healthy hospital the outcome is independent of its own
 draw, so its likelihood ratio is a martingale and exceeds a bound b with probability at most 1 / b, however many others
-are faulty. See journal/suspect-search.md.
+are faulty. See journal/decisions/suspect-search.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Predicts the range of the next sum from the saved ones, which are public. See journal/narrow-field.md."""
+"""Predicts the range of the next sum from the saved ones, which are public. See journal/decisions/narrow-field.md."""
 
 from collections import deque
 from dataclasses import dataclass, field

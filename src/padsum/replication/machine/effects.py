@@ -9,7 +9,7 @@ from typing import Any, ClassVar
 from msgspec import Struct
 
 from padsum.replication.messages import Append, Generation, Incarnation
-from padsum.replication.records import LogPosition, Record
+from padsum.replication.records import LogPosition, LogRecord
 
 Slot = str | int
 
@@ -24,7 +24,7 @@ class WriteLog(Struct, frozen=True):
     generation: int
     source_ids: tuple[int, ...]
     parent: LogPosition
-    records: tuple[Record[Any], ...] = ()
+    records: tuple[LogRecord[Any], ...] = ()
     blobs: tuple[bytes, ...] = ()
     commit_index: int | None = None
 
@@ -59,7 +59,7 @@ class AdvanceHead(Struct, frozen=True):
     term: int
     holder: Incarnation
     head: LogPosition
-    records: tuple[Record[Any], ...]
+    records: tuple[LogRecord[Any], ...]
     replica_ids: tuple[int, ...]
     probe: int
 

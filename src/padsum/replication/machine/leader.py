@@ -11,7 +11,7 @@ from padsum.replication.machine.handover import Handover
 from padsum.replication.machine.ordering import is_outranked, lacks_entry
 from padsum.replication.machine.recovery import describe_disk_wait, describe_voter_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
-from padsum.replication.records import Ballot, LogPosition, Record
+from padsum.replication.records import Ballot, LogPosition, LogRecord
 
 # An excluded replica cannot stand in for a failed voter. That costs nothing if its process has ended, since it could
 # not prove that its disk is current. A silent one may only be partitioned, and gets a longer delay.
@@ -38,8 +38,8 @@ class LeaderRole:
         # This replica was the leader at some time after it had reached this probe.
         self.confirmed_probe = self._etcd_probe = context.probe
         self._has_log = False
-        self._pending: list[tuple[Record[Any], tuple[bytes, ...]]] = []
-        self._unstored: list[tuple[Record[Any], tuple[bytes, ...]]] = []
+        self._pending: list[tuple[LogRecord[Any], tuple[bytes, ...]]] = []
+        self._unstored: list[tuple[LogRecord[Any], tuple[bytes, ...]]] = []
         self._sequence = self._head_sequence = self._control_sequence = 0
         # For each process that is to be admitted: `_sequence` and a new probe, from when it was first heard.
         self._joins: dict[Incarnation, tuple[int, int]] = {}
@@ -59,14 +59,14 @@ class LeaderRole:
         others = [report for report in self._get_voters(view) if report is not view.own]
         return [report for report in others if report.is_candidate and report.local.has_space]
 
-    def find_uncovered(self, view: View) -> Report | None:
+    def find_divergent_replica(self, view: View) -> Report | None:
         """Return a replica with committed work that this term's log lacks. The generation must then end."""
         return next((report for report in self._list_joiners(view) if self._covers_log(view, report) is False), None)
 
     def propose_entry(self, entry: Any, blobs: tuple[bytes, ...], commit_index: int) -> None:
         """`entry` follows the last pending one, or else `head`."""
         self._sequence += 1
-        self._pending.append((Record(entry, self._get_ballot(self._sequence), commit_index), blobs))
+        self._pending.append((LogRecord(entry, self._get_ballot(self._sequence), commit_index), blobs))
 
     def handle_success(self, operation: Operation) -> None:
         if isinstance(operation, WriteLog):
@@ -143,7 +143,7 @@ class LeaderRole:
 
     def _covers_log(self, view: View, report: Report) -> bool | None:
         """Return None while that is unknown: this replica's disk may lack the entry, or the recovery's own one."""
-        local, work, generation = view.own.local, report.local.lineage.work, self._generation
+        local, work, generation = view.own.local, report.local.lineage.last_model_entry, self._generation
         if self.has_unstored_entry(work.position):
             return True
         if not (self._has_log and view.has_compared(work.position)):
@@ -218,7 +218,7 @@ class LeaderRole:
         context, acknowledged = self._context, self._get_acknowledged_sequence(report)
         if not (report.local.is_writable and context.is_idle(report.replica_id)):
             return
-        records: tuple[Record[Any], ...] = ()
+        records: tuple[LogRecord[Any], ...] = ()
         blobs: tuple[bytes, ...] = ()
         for record, record_blobs in self._unstored + self._pending:
             if record.ballot.sequence > acknowledged:

@@ -66,7 +66,9 @@ class Proposer:
             return None
         if not (fenced and select_source(fenced) is view.own and self._have_promises_overlapped(view, fenced)):
             return None
-        if not all(report is view.own or view.has_compared(report.local.lineage.work.position) for report in fenced):
+        if not all(
+            report is view.own or view.has_compared(report.local.lineage.last_model_entry.position) for report in fenced
+        ):
             return None
         is_certain = not is_forced and has_complete_log(view.replica_ids, view.replica_ids, fenced)
         has_waited = is_certain or context.has_lasted("witnesses", WITNESS_DELAY_S)

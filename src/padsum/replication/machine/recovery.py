@@ -9,8 +9,8 @@ from collections.abc import Collection, Sequence
 from msgspec import Struct
 
 from padsum.formatting import format_ids
-from padsum.replication.machine.ordering import lacks_entry, list_uncovered, select_source
-from padsum.replication.messages import ForcePermit, LocalState, Milestone, RecoveryBasis, Report
+from padsum.replication.machine.ordering import lacks_entry, list_divergent_replicas, select_source
+from padsum.replication.messages import EntrySummary, ForcePermit, LocalState, RecoveryBasis, Report
 from padsum.replication.records import get_segment_name
 
 # A forced recovery raises the application's IDs, the terms and the generation numbers to RECOVERY_JUMP, plus
@@ -71,10 +71,12 @@ def describe_voter_wait(
     )
 
 
-def list_known_entries(reports: Sequence[Report]) -> list[Milestone]:
+def list_known_entries(reports: Sequence[Report]) -> list[EntrySummary]:
     """Return what the replicas and their witnesses show of the terms, IDs and times that are in use."""
     lineages = [report.local.lineage for report in reports]
-    return [item for lineage in lineages for item in (lineage.work, lineage.recovery, lineage.missing) if item]
+    return [
+        item for lineage in lineages for item in (lineage.last_model_entry, lineage.recovery, lineage.missing) if item
+    ]
 
 
 def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence) -> int:
@@ -133,7 +135,7 @@ def decide_recovery(
         missing = filter(None, (report.local.lineage.missing for report in reports))
         is_vetoed = any(lacks_entry(newest.local, entry) for entry in missing)
         return "forced" if is_vetoed or isinstance(decision, RecoveryWait) else decision
-    if uncovered := list_uncovered(newest, reports):
+    if uncovered := list_divergent_replicas(newest, reports):
         return RecoveryWait(_describe_fork(newest, uncovered[0], reports))
 
     # An uncommitted change of the voters may or may not have taken effect.
@@ -156,9 +158,9 @@ def decide_recovery(
 
 
 def build_permit(kept: Report, reports: Sequence[Report]) -> ForcePermit:
-    listed = tuple(report.local.lineage.work.position for report in reports)
+    listed = tuple(report.local.lineage.last_model_entry.position for report in reports)
     is_required = any(report.is_leader and report.local.lineage.is_blocked for report in reports)
-    return ForcePermit(kept.local.lineage.last_work, listed, is_required)
+    return ForcePermit(kept.local.lineage.head_model_position, listed, is_required)
 
 
 def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], permit: ForcePermit) -> str | None:
@@ -166,10 +168,12 @@ def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], p
     if isinstance(decision := decide_recovery(replica_ids, reports, is_forced=True), RecoveryWait):
         return decision.reason
     source = select_source(reports := list_responsive(reports))
-    if source.local.lineage.last_work != permit.kept:
+    if source.local.lineage.head_model_position != permit.kept:
         return f"the newest log that it reaches, at coordinator {source.replica_id}, is not the listed one"
-    uncovered = list_uncovered(source, reports)
-    if unlisted_ids := [item.replica_id for item in uncovered if item.local.lineage.work.position not in permit.listed]:
+    uncovered = list_divergent_replicas(source, reports)
+    if unlisted_ids := [
+        item.replica_id for item in uncovered if item.local.lineage.last_model_entry.position not in permit.listed
+    ]:
         return f"entries that were not listed would be lost at {format_ids('coordinator', unlisted_ids)}"
     return None
 
@@ -189,7 +193,7 @@ def _describe_damage(source: Report) -> str:
 
 
 def _describe_fork(source: Report, other: Report, reports: Sequence[Report]) -> str:
-    holders = format_ids("coordinator", [report.replica_id for report in list_uncovered(other, reports)])
+    holders = format_ids("coordinator", [report.replica_id for report in list_divergent_replicas(other, reports)])
     return (
         f"the logs of coordinators {source.replica_id} and {other.replica_id} each have saved rounds or job changes "
         f"that the other lacks; `padsum recover` lists both, and continues from that of {source.replica_id}; to keep "

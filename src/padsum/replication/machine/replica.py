@@ -266,7 +266,7 @@ class ReplicaMachine:
 
     def _yield_to_newer_log(self, view: View) -> bool:
         """Each leader in turn leaves the generation, until the rest is no majority and all logs are compared."""
-        if self.leader is None or (report := self.leader.find_uncovered(view)) is None:
+        if self.leader is None or (report := self.leader.find_divergent_replica(view)) is None:
             return False
         self.resign(f"coordinator {report.replica_id} has saved entries that this log lacks")
         self._stop_voting(self._min_generation)

@@ -22,11 +22,11 @@ MEASUREMENTS = np.dtype(
 )
 
 
-class MemoryFormatError(PadsumError):
+class SchedulerStateError(PadsumError):
     """The exported measurements are malformed, or of another format."""
 
 
-class SchedulerMemory(msgspec.Struct, frozen=True):
+class SchedulerState(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     rows: bytes
     # For how long each hospital has been missing, as little-endian float32. NaN if it is not.
@@ -43,14 +43,14 @@ class SchedulerMemory(msgspec.Struct, frozen=True):
     stock: bytes
 
 
-def export_memory(scheduler: Scheduler, now: float) -> SchedulerMemory:
+def export_scheduler_state(scheduler: Scheduler, now: float) -> SchedulerState:
     table = scheduler.availability
     source = table.rows[list(table.member_ids)]
     rows = np.zeros(len(source), MEASUREMENTS)
     rows["hospital_id"] = table.member_ids
     for name in (MEASUREMENTS.names or ())[1:]:
         rows[name] = source[name]
-    return SchedulerMemory(
+    return SchedulerState(
         format_version=1,
         rows=rows.tobytes(),
         absences_s=(now - source["failed_at"]).astype("<f4").tobytes(),
@@ -67,11 +67,11 @@ def export_memory(scheduler: Scheduler, now: float) -> SchedulerMemory:
     )
 
 
-def import_memory(scheduler: Scheduler, memory: SchedulerMemory, exported_at: float) -> None:
+def import_scheduler_state(scheduler: Scheduler, memory: SchedulerState, exported_at: float) -> None:
     """Call this before the first round. Hospitals that had long been missing are then not awaited."""
     count = len(memory.rows) // MEASUREMENTS.itemsize
     if (len(memory.rows), len(memory.absences_s)) != (count * MEASUREMENTS.itemsize, count * 4):
-        raise MemoryFormatError(f"the exported availability table does not have row_count={count} whole rows")
+        raise SchedulerStateError(f"the exported availability table does not have row_count={count} whole rows")
     scheduler.stock.import_state(memory.stock, exported_at)
     table, rows = scheduler.availability, np.frombuffer(memory.rows, MEASUREMENTS)
     is_member = np.isin(rows["hospital_id"], table.member_ids)

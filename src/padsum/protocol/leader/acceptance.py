@@ -5,27 +5,27 @@ from collections.abc import Collection
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.log import LogState
-from padsum.protocol.messages import LeaderMessage, Status, Welcome
+from padsum.protocol.messages import LeaderMessage, SessionAccepted, Status
 
 # A returning hospital that lacks no more than this is planned for without waiting for its first Status.
 MAX_QUICK_CATCH_UP_BYTES = 2**19
 
 
-def build_welcome(
+def build_acceptance(
     sessions: Sessions,
     hospital_id: int,
     state: LogState,
     history: ModelHistory | None,
     active_round_ids: Collection[int],
 ) -> list[LeaderMessage]:
-    """Return the Welcome, preceded by the snapshot and the steps that it refers to."""
+    """Return the SessionAccepted, preceded by the snapshot and the steps that it refers to."""
     session = sessions.get_session(hospital_id)
     assert session is not None
     snapshot, steps = (None, ()) if history is None else history.get_catch_up(session.model_digest)
     witness_entry = state.witness_entry
     if witness_entry is not None and (witness_entry.term, witness_entry.index) <= session.hello.witness_position:
         witness_entry = None
-    welcome = Welcome(
+    acceptance = SessionAccepted(
         version=state.version,
         version_entry=state.version_entry,
         signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
@@ -45,12 +45,12 @@ def build_welcome(
         listed_round_id=state.last_listed_round_ids.get(hospital_id, 0),
         import_ids=_get_import_ids(state, hospital_id, session.hello.import_id),
     )
-    hello = sessions.record_welcome(hospital_id)
+    hello = sessions.record_acceptance(hospital_id)
     is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
     if hello is not None and hello.ready_task_id and is_nearly_current:
         session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
     session.model_digest, session.roster_version = state.version.digest, sessions.roster.version
-    return [*([] if snapshot is None else [snapshot]), *steps, welcome]
+    return [*([] if snapshot is None else [snapshot]), *steps, acceptance]
 
 
 def _get_import_ids(state: LogState, hospital_id: int, import_id: str) -> tuple[str, ...]:

@@ -22,11 +22,11 @@ SEND_TIMEOUT_S = 1.0
 logger = logging.getLogger(__name__)
 
 
-class ShareMemory(Request, frozen=True):
+class ReplicateSchedulerState(Request, frozen=True):
     data: bytes
 
 
-class LeaderMemory:
+class SchedulerStateReplicator:
     def __init__(self, peers: PeerSet) -> None:
         self._leader: Leader | None = None
         self._peers = peers
@@ -38,7 +38,7 @@ class LeaderMemory:
         if self._latest is not None:
             (data, received_at), now = self._latest, get_monotonic_time()
             try:
-                leader.import_memory(data, now - received_at, now)
+                leader.import_scheduler_state(data, now - received_at, now)
             except PadsumError as error:
                 logger.warning("the previous leader's memory is ignored: %s", error)
         self._leader = leader
@@ -47,14 +47,16 @@ class LeaderMemory:
         finally:
             self._leader = None
 
-    async def store_memory(self, request: ShareMemory) -> None:
+    async def store_state(self, request: ReplicateSchedulerState) -> None:
         self._latest = request.data, get_monotonic_time()
 
-    async def send_memory(self, *replica_ids: int) -> int:
+    async def send_state(self, *replica_ids: int) -> int:
         """Return the size of the memory, once those replicas have it or after SEND_TIMEOUT_S."""
         if self._leader is None:
             return 0
-        await self.store_memory(request := ShareMemory(self._leader.export_memory(get_monotonic_time())))
+        await self.store_state(
+            request := ReplicateSchedulerState(self._leader.export_scheduler_state(get_monotonic_time()))
+        )
         calls = [self._peers.by_id[key].call(request, type(None)) for key in replica_ids]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SEND_TIMEOUT_S):
@@ -63,5 +65,5 @@ class LeaderMemory:
 
     async def run(self) -> None:
         while True:
-            size_bytes = await self.send_memory(*(peer.replica_id for peer in self._peers.get_live_peers()))
+            size_bytes = await self.send_state(*(peer.replica_id for peer in self._peers.get_live_peers()))
             await asyncio.sleep(max(size_bytes / MAX_BYTES_PER_S, MIN_INTERVAL_S))

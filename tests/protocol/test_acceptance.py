@@ -2,17 +2,17 @@ import dataclasses
 
 import pytest
 
-from padsum.protocol.leader.welcome import build_welcome
+from padsum.protocol.leader.acceptance import build_acceptance
 from padsum.protocol.messages import StockReport
 from tests.protocol.scripting import Script
 
 
-def test_welcome_names_as_many_saved_rounds_as_can_overlap():
+def test_acceptance_names_as_many_saved_rounds_as_can_overlap():
     script = Script()
     script.run_until(lambda: script.state.saved_round_count == 5)
     assert script.state.update_count == 5 * script.hospital_count
-    welcome = build_welcome(script.leader.sessions, 0, script.state, None, ())[-1]
-    assert (*welcome.earlier_included_round_ids, welcome.included_round_id) == (3, 4, 5)
+    acceptance = build_acceptance(script.leader.sessions, 0, script.state, None, ())[-1]
+    assert (*acceptance.earlier_included_round_ids, acceptance.included_round_id) == (3, 4, 5)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

@@ -20,7 +20,7 @@ NODE_BYTES = 32
 _EMPTY_NODE = bytes(NODE_BYTES)
 
 
-class Invitation(msgspec.Struct, frozen=True, array_like=True):
+class MemberAssignment(msgspec.Struct, frozen=True, array_like=True):
     """`nonce_proof` has the siblings from the leaf upwards. `skipped_ids` is advice; a manifest has the real skips."""
 
     nonce_proof: bytes
@@ -28,11 +28,11 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PlannedRound(NamedTuple):
-    """`layout` is the scheduler's, with every contributor's skips. `invitations` is by member ID."""
+    """`layout` is the scheduler's, with every contributor's skips. `assignments` is by member ID."""
 
     plan: RoundPlan
     layout: Layout
-    invitations: dict[int, Invitation]
+    assignments: dict[int, MemberAssignment]
 
 
 def _hash_leaf(boot_nonce: bytes) -> bytes:
@@ -73,7 +73,9 @@ def create_planned_round(layout: Layout, boot_nonces: Mapping[int, bytes], **pla
         skip_count=sum(map(len, layout.skips.values())),
         **plan_fields,
     )
-    return PlannedRound(plan, layout, {key: Invitation(proofs[key], layout.skips.get(key, ())) for key in boot_nonces})
+    return PlannedRound(
+        plan, layout, {key: MemberAssignment(proofs[key], layout.skips.get(key, ())) for key in boot_nonces}
+    )
 
 
 def verify_boot_nonce(plan: RoundPlan, hospital_id: int, boot_nonce: bytes, proof: bytes) -> None:

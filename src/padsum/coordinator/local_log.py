@@ -9,7 +9,7 @@ if TYPE_CHECKING:
     from padsum.coordinator.replica import RoundReplica
 
 
-class RemainingLog:
+class LocalLogReader:
     """A LogReader of one replica that includes its unconfirmed entries. They may be on no other disk."""
 
     def __init__(self, replica: "RoundReplica", store: ReplicaStore[Entry, LogState]) -> None:

@@ -8,11 +8,11 @@ FIRST_HELLO_TIMEOUT_S = 2.0
 MAX_HELLO_TIMEOUT_S = 30.0
 
 
-class Following:
+class LeaderSession:
     def __init__(self) -> None:
         self.leader_id: int | None = None
         self.term = 0
-        self.is_welcomed = False
+        self.is_accepted = False
         self.session_number = 0
         self._hello_due_at = -math.inf
         self._hello_timeout_s = FIRST_HELLO_TIMEOUT_S
@@ -26,20 +26,20 @@ class Following:
             self.leader_id, self.term = leader_id, beacon.term
             self._hello_due_at, self._hello_timeout_s = now, FIRST_HELLO_TIMEOUT_S
             self.end_session()
-        if self.is_welcomed or now < self._hello_due_at:
+        if self.is_accepted or now < self._hello_due_at:
             return False
         self._hello_due_at = now + self._hello_timeout_s
         self._hello_timeout_s = min(2 * self._hello_timeout_s, MAX_HELLO_TIMEOUT_S)
         return True
 
     def end_session(self) -> None:
-        self.is_welcomed = False
+        self.is_accepted = False
         self.session_number += 1
 
-    def handle_welcome(self) -> None:
-        self.is_welcomed = True
+    def handle_acceptance(self) -> None:
+        self.is_accepted = True
         self._hello_due_at, self._hello_timeout_s = -math.inf, FIRST_HELLO_TIMEOUT_S
 
     def handle_disconnect(self, leader_id: int) -> None:
         if leader_id == self.leader_id:
-            self.leader_id, self.is_welcomed = None, False
+            self.leader_id, self.is_accepted = None, False

@@ -17,7 +17,7 @@ MIN_DELAYED_FRACTION = 0.1
 MAX_DELAY_S = 5.0
 
 
-class Moves:
+class SessionMigrations:
     """A better balance is worth a pause once the misplaced share of the hospitals, times the time since the last
     pause, exceeds PAUSE_FACTOR such pauses. So a few hospitals cannot stop the rounds often.
     """
@@ -29,7 +29,7 @@ class Moves:
         self.targets: dict[int, str] = {}
         self._balancer = balancer
         self._usable_names: Collection[str] = ()
-        self._is_spread: bool | None = None
+        self._is_load_balanced: bool | None = None
         self._is_due = False
         self._moving_ids: set[int] = set()
         self._next_plan_at = self._redirected_at = self._timeout_at = -math.inf
@@ -47,18 +47,18 @@ class Moves:
     def plan_moves(
         self,
         usable_names: Collection[str],
-        is_spread: bool | None,
+        is_load_balanced: bool | None,
         hospital_count: int,
         responsive_ids: Container[int],
         now: float,
     ) -> None:
-        """Hospitals leave an aggregator that is no longer usable at once, and follow a change of `is_spread` too."""
+        """Hospitals leave an unusable aggregator at once, and follow a change of `is_load_balanced` too."""
         if self._moving_ids:
             return
-        is_urgent = is_spread != self._is_spread
+        is_urgent = is_load_balanced != self._is_load_balanced
         if is_urgent or usable_names != self._usable_names or (self.is_outdated and now >= self._next_plan_at):
-            self.targets = self._balancer.plan_moves(usable_names, is_spread, hospital_count)
-            self._usable_names, self._is_spread = usable_names, is_spread
+            self.targets = self._balancer.plan_moves(usable_names, is_load_balanced, hospital_count)
+            self._usable_names, self._is_load_balanced = usable_names, is_load_balanced
             self.is_outdated, self._next_plan_at = (
                 False,
                 now + max(PLANNING_INTERVAL_S, hospital_count / PLANNED_HOSPITALS_PER_S),
