@@ -1,7 +1,7 @@
 """Runs a small federation with a released commit until a job is half done, and records what that release reports.
 
-`python -m tests.released.recording COMMIT` rewrites that commit's archive, which holds no private key. With
-`--maintenance`, it rewrites the archive of a federation after a prune and a forced recovery.
+`python -m tests.released.recording NAME` rewrites the archive NAME, which holds no private key. NAME is a commit, with
+an optional suffix from RECORDINGS.
 """
 
 import contextlib
@@ -17,9 +17,12 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 from tests.support.waiting import wait_until
 
-FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT = RELEASED_COMMITS = ("8813761", "857656b", "f49cac0")
+RELEASED_COMMITS = ("8813761", "857656b", "f49cac0", "ac01ed3")
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT, FOURTH_COMMIT = RELEASED_COMMITS
 ARCHIVED_PATTERNS = (
     "backup",
     "dataset",
@@ -36,7 +39,7 @@ ARCHIVED_PATTERNS = (
     "federation/operator-admin/node.toml",
     "federation/operator-admin/roster.json",
     "federation/authority/federation.toml",
-    "federation/authority/roster.json",
+    "federation/authority/*.json",
     "federation/hospital-0/tls/authority.pem",
     "federation/hospital-0/tls/certificate.pem",
 )
@@ -45,8 +48,25 @@ MAINTENANCE_PATTERNS = (
     "expected",
     "federation/coordinator-2/data/replica",
     "federation/coordinator-2/data/*.json",
-    "federation/hospital-0/data/seen-key-ids",
-    "federation/hospital-0/data/expired-key.json",
+    "federation/hospital-0/data",
+    "federation/hospital-0/*.toml",
+    "federation/hospital-0/*.json",
+    "federation/hospital-0/tls/authority.pem",
+    "federation/hospital-0/tls/certificate.pem",
+)
+CRASH_PATTERNS = (
+    "expected",
+    "federation/coordinator-0/data/replica",
+    "federation/coordinator-0/data/*.json",
+    "federation/hospital-0/data",
+    "*/authority/federation.toml",
+    "*/hospital-0/*.toml",
+    "*/hospital-0/*.json",
+    "*/hospital-0/tls/authority.pem",
+    "*/hospital-0/tls/certificate.pem",
+)
+DEVICE_FEDERATION = "".join(
+    f'[[hospital]]\n[[hospital.key_device]]\naddress = "kme-{index}.example.org:443"\n' for index in range(12)
 )
 FEDERATION = """
 hospital_count = 12
@@ -252,17 +272,55 @@ def record_maintenance(release):
         run_command(f"export backup --job {number} -o expected/model-{number}.safetensors")
 
 
-def write_archive(commit, is_maintenance):
-    path = get_archive_path(f"{commit}-maintenance" if is_maintenance else commit)
-    with tempfile.TemporaryDirectory() as name, tarfile.open(path, "w:xz") as archive:
+def record_crash(release):
+    """Copy a coordinator's disk while a round is closed, after a job without privacy. Provision sites with devices."""
+    run_command, directory = release.run_command, release.directory / "federation"
+    (release.directory / "devices.toml").write_text(DEVICE_FEDERATION)
+    run_command("init devices.toml --output devices")
+    settings = "learning.privacy.enabled = false"
+    with record_federation(release, job_options="--set privacy.enabled=false", settings=settings):
+        run_command("site refuse federation/hospital-0")
+        run_command("job stop federation --yes")
+        run_command("job start federation --set name=third --set rounds=2000 --set parameter_count=1200")
+        release.wait_for_rounds(12)
+        run_command("job list federation --json", "jobs.json")
+        children = psutil.Process().children(recursive=True)
+        [process] = [item for item in children if "".join(item.cmdline()[-1:]).endswith("coordinator-0")]
+
+        def suspend_at_closed_round():
+            process.suspend()
+            wait_until(lambda: process.status() == psutil.STATUS_STOPPED, "the coordinator is suspended")
+            content = max(directory.glob("coordinator-0/data/replica/log/*.log")).read_bytes()
+            if not (is_closed := content.rfind(b"RoundClosed") > content.rfind(b"RoundSaved")):
+                process.resume()
+            return is_closed
+
+        wait_until(suspend_at_closed_round, "the log ends with a closed round")
+        shutil.copytree(directory / "coordinator-0/data", release.directory / "crashed-data")
+        process.resume()
+    shutil.rmtree(directory / "coordinator-0/data")
+    (release.directory / "crashed-data").rename(directory / "coordinator-0/data")
+
+
+RECORDINGS = {
+    "": (record_jobs, ARCHIVED_PATTERNS),
+    "maintenance": (record_maintenance, MAINTENANCE_PATTERNS),
+    "crash": (record_crash, CRASH_PATTERNS),
+}
+
+
+def write_archive(archive_name):
+    commit, _, suffix = archive_name.partition("-")
+    record, patterns = RECORDINGS[suffix]
+    with tempfile.TemporaryDirectory() as name, tarfile.open(get_archive_path(archive_name), "w:xz") as archive:
         release = Release(commit, Path(name))
         if not release.extract_source():
             raise SystemExit(f"this checkout lacks commit {commit}")
-        (record_maintenance if is_maintenance else record_jobs)(release)
-        for pattern in MAINTENANCE_PATTERNS if is_maintenance else ARCHIVED_PATTERNS:
+        record(release)
+        for pattern in patterns:
             for path in sorted(release.directory.glob(pattern)):
                 archive.add(path, path.relative_to(release.directory))
 
 
 if __name__ == "__main__":
-    write_archive(sys.argv[1], "--maintenance" in sys.argv)
+    write_archive(sys.argv[1])

@@ -10,7 +10,7 @@ import safetensors.numpy
 
 from padsum.audit.checker import verify_history
 from padsum.config.federation import load_federation
-from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster, read_roster
+from padsum.config.nodes import NodeConfig, load_hospital_config, load_node_config, read_latest_roster, read_roster
 from padsum.config.site import read_consent, read_site_settings
 from padsum.coordinator.round_log import RoundStore
 from padsum.datasets.dataset import assume_one_image_per_patient, load_dataset
@@ -27,6 +27,7 @@ from padsum.learning.weights import load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
 from tests.released.recording import (
     FIRST_COMMIT,
+    FOURTH_COMMIT,
     RELEASED_COMMITS,
     SECOND_COMMIT,
     THIRD_COMMIT,
@@ -140,13 +141,15 @@ def test_bundles_open(release_directory):
 
 
 @since_second_release
-def test_roster_keeps_its_signature_and_revocation(release_directory):
+def test_roster_keeps_its_signature_and_revocation(release_directory, commit):
+    # Release 0.4.0 also signs a roster for an added operator, and revokes a name beside each key.
+    expected_counts = (3, 2) if commit == FOURTH_COMMIT else (2, 1)
     directory = release_directory / "federation"
     for name in ("hospital-0", "coordinator-0", "operator-admin"):
         config = load_node_config(directory / name, NodeConfig)
         signed_roster = read_latest_roster(config)
         assert signed_roster == read_roster(directory / "authority/roster.json", config.authority_public_key)
-        assert (signed_roster.roster.version, len(signed_roster.roster.revoked_keys)) == (2, 1)
+        assert (signed_roster.roster.version, len(signed_roster.roster.revoked_keys)) == expected_counts
     assert load_federation(directory / "authority/federation.toml").job.name == "first"
 
 
@@ -240,7 +243,7 @@ def test_dataset_matches_no_job_until_its_label_policy_is_stated(release_directo
     run_padsum(*command, "--uncertain", "missing", expected_exit_code=2)
 
 
-@pytest.mark.parametrize("commit", [f"{THIRD_COMMIT}-maintenance"])
+@pytest.mark.parametrize("commit", [f"{THIRD_COMMIT}-maintenance", f"{FOURTH_COMMIT}-maintenance"])
 async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
     backup_directory, output_path = release_directory / "backup", release_directory / "output.safetensors"
     jobs = json.loads(run_padsum("job", "list", backup_directory, "--json").stdout)
@@ -259,3 +262,26 @@ async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
 
     seen_ids = SeenKeyIds(release_directory / "federation/hospital-0/data/seen-key-ids", 900)
     assert sum(len(segment.fingerprints) for segment in seen_ids._segments) > 10_000
+
+
+@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+async def test_closed_round_keeps_its_list_and_masked_sum(release_directory):
+    async with RoundStore(release_directory / "federation/coordinator-0/data/replica") as store:
+        entry = store.head_state.closed_entries[-1]
+        assert len(entry.body.participant_ids) >= 11
+        assert await store.verify_blobs(entry)
+
+
+@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+def test_site_keeps_its_refusal(release_directory):
+    refused_id = read_expected(release_directory, "jobs.json")[1]["job_id"]
+    assert not read_consent(release_directory / "federation/hospital-0").find_decision(refused_id).is_approved
+
+
+@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+def test_site_keeps_its_key_device(release_directory):
+    [device] = load_hospital_config(release_directory / "devices/hospital-0").keys.devices
+    assert str(device.address) == "kme-0.example.org:443"
+    assert load_federation(release_directory / "devices/authority/federation.toml").hospitals[0].key_devices == (
+        device,
+    )

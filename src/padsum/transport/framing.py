@@ -14,7 +14,7 @@ from enum import IntEnum
 
 from padsum.errors import PadsumError
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 HEADER = struct.Struct(">HI")
 # TLS encrypts a write at once, into a buffer that never shrinks. Chunks keep that buffer small and in the CPU cache.
 CHUNK_BYTES = 2**17
