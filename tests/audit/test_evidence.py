@@ -12,7 +12,7 @@ from padsum.audit.checker import verify_history
 from padsum.audit.log import AuditLog
 from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.errors import ConfigError
-from padsum.protocol.log import AggregatesPruned, JobChanged, LogRecovered, TermStarted
+from padsum.protocol.log import AggregatesPruned, JobChanged, LogRecovered, RoundClosed, TermStarted
 from padsum.replication.records import LogPosition
 from padsum.replication.segments import FORMAT_VERSION, encode_frame
 from padsum.replication.store import Progress
@@ -296,7 +296,7 @@ def test_replicas_that_were_copied_within_overlapping_rounds_give_no_violation(h
         node_name = f"coordinator-{coordinator_id}"
         index, _ = history.find_event(node_name, events.BlobWritten, digest=history.blobs[coordinator_id].pop(5)[0])
         del history.events[node_name][index:]
-        bodies[-1] = {"type": "RoundClosed", "round_id": 6}
+        bodies[-1] = RoundClosed(6, b"", (), b"")
     write_audit_logs(history)
     history.write_replicas(history.directory)
     assert verify_history(history.directory).violations == []

@@ -1,3 +1,6 @@
+import hashlib
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -121,3 +124,19 @@ def test_changed_entry_breaks_its_signature_and_the_chain(change):
         log.verify_entry(changed_entry, ROSTER)
     with pytest.raises(LogError, match="does not extend"):
         log.apply_entry(log.apply_entry(state, changed_entry), successor)
+
+
+def test_hash_and_signature_cover_the_stored_body():
+    stored_body = msgspec.Raw(msgspec.msgpack.encode({"type": "RoundAbandoned", "round_id": 1, "reason": "timeout"}))
+    content = msgspec.msgpack.encode(create_entry(apply_bodies(), stored_body))
+    entry = msgspec.msgpack.decode(content, type=log.Entry)
+    assert entry.body == log.RoundAbandoned(1, "timeout")
+    assert entry.entry_hash == hashlib.sha256(content).digest()
+    assert msgspec.msgpack.encode(entry) == content
+    log.verify_entry(entry, ROSTER)
+
+
+def test_malformed_body_is_refused_with_its_entry():
+    content = msgspec.msgpack.encode(create_entry(apply_bodies(), log.TermStarted()))
+    with pytest.raises(msgspec.DecodeError, match="is malformed"):
+        msgspec.msgpack.decode(content.replace(b"TermStarted", b"TermUnknown"), type=log.Entry)

@@ -10,7 +10,7 @@ from padsum.events import MessageRefused, PlanAccepted
 from padsum.masking.coder import MaskedSum
 from padsum.masking.task import Task
 from padsum.protocol.leader import decoding
-from padsum.protocol.log import RoundAbandoned, RoundSaved
+from padsum.protocol.log import RoundAbandoned, RoundSaved, encode_body
 from padsum.protocol.messages import Publish
 from padsum.protocol.round_messages import Response, Unmask, Upload
 from padsum.protocol.signing import compute_digest
@@ -131,7 +131,7 @@ def test_hospital_refuses_the_sum_of_another_list(script, changes_list, expected
         body = replace(body, aggregate_digest=compute_digest(aggregate))
         if changes_list:
             body = replace(body, participant_ids=body.participant_ids[1:])
-        return replace(item, entry=replace(item.entry, body=body), aggregate=aggregate)
+        return replace(item, entry=replace(item.entry, encoded_body=encode_body(body)), aggregate=aggregate)
 
     script.run_for(0.2)
     script.alter_item = publish_another_sum

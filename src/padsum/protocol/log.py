@@ -143,16 +143,35 @@ ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned 
 Body = RoundBody | JobChanged | RosterChanged | ReplicationBody
 
 
-class Entry(msgspec.Struct, frozen=True, dict=True):
-    """`index` counts from 1. The signature is by `coordinator_id`, over the entry with an empty signature."""
+_decode_body = msgspec.msgpack.Decoder(Body).decode
+
+
+class Entry(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
+    """`index` counts from 1. The signature is by `coordinator_id`, over the entry with an empty signature.
+
+    The hash and the signature cover the body as its writer has encoded it, so a change of a body type alters neither.
+    """
 
     index: int
     previous_hash: bytes
     term: int
     coordinator_id: int
     wall_time: float
-    body: Body
+    encoded_body: msgspec.Raw = msgspec.field(name="body")
     signature: bytes = b""
+
+    def __post_init__(self) -> None:
+        # A decoded Raw is a view, which would keep its whole frame or segment in memory.
+        msgspec.structs.force_setattr(self, "encoded_body", encode_body(self.encoded_body))
+        try:
+            _ = self.body
+        except msgspec.DecodeError as error:
+            raise ValueError(f"the body of entry index={self.index} is malformed: {error}") from error
+
+    @cached_property
+    def body(self) -> Body:
+        body: Body = _decode_body(self.encoded_body)
+        return body
 
     @cached_property
     def entry_hash(self) -> bytes:
@@ -269,10 +288,14 @@ def get_blob_digests(body: Body) -> tuple[bytes, ...]:
             return ()
 
 
+def encode_body(body: Body | msgspec.Raw) -> msgspec.Raw:
+    return msgspec.Raw(encode_canonically(body))
+
+
 def create_entry(
     state: LogState, body: Body, term: int, coordinator_id: int, wall_time: float, signer: Signer
 ) -> Entry:
-    entry = Entry(state.index + 1, state.head_hash, term, coordinator_id, float(wall_time), body)
+    entry = Entry(state.index + 1, state.head_hash, term, coordinator_id, float(wall_time), encode_body(body))
     return replace(entry, signature=signer.sign("entry", entry))
 
 
