@@ -17,7 +17,7 @@ from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
-from tests.support.learning import NO_PRIVACY, build_contributor, build_job, convert_to_format, save_round
+from tests.support.learning import NO_PRIVACY, build_contributor, build_job, save_round
 
 
 def store_job(config, privacy=NO_PRIVACY, kind="update"):
@@ -86,9 +86,3 @@ def test_site_with_an_empty_disk_counts_an_earlier_job_without_privacy(
     for _ in range(later_job_count):
         model = create_model(build_job(), previous=model.progress)
     assert count_restored_jobs(config, model) == expected_count
-
-
-@pytest.mark.xfail(reason="format 3 lists no participants of a job without privacy", strict=True, raises=AssertionError)
-def test_site_with_an_empty_disk_counts_such_a_job_of_an_earlier_release(config):
-    model = save_round(convert_to_format(create_model(build_job(privacy=NO_PRIVACY)), 3), 1, (0,))
-    assert count_restored_jobs(config, create_model(build_job(), previous=model.progress)) == 1

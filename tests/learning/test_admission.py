@@ -21,7 +21,6 @@ from tests.support.learning import (
     build_dataset,
     build_examples,
     build_job,
-    convert_to_format,
 )
 from tests.support.operators import AUTHORITY, create_operator_signer
 
@@ -115,14 +114,3 @@ def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contri
             contributor.check_job(refused)
     renewed = create_operator_signer(lifetime=timedelta(days=3))
     contributor.check_job(model.update_job(sign_update(model.progress, model.job, renewed)))
-
-
-def test_job_of_format_1_continues_once_it_is_signed(contributor):
-    model = create_model(build_job())
-    model = advance_model(load_model(convert_to_format(model, 1).serialize()))
-    with pytest.raises(JobRefusedError, match="padsum job update"):
-        contributor.check_job(model)
-    upgraded = load_model(model.update_job(sign_update(model.progress, model.job, SIGNER)).serialize())
-    contributor.compute(upgraded)
-    assert upgraded.progress.spent_costs == model.progress.spent_costs
-    assert np.array_equal(upgraded.parameters, model.parameters)

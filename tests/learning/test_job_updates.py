@@ -7,15 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError
 from padsum.learning import encoding
-from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model, load_model
-from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_tested_weights, get_weights
 from padsum.operations.jobs import update_job
-from tests.support.learning import advance_model, advance_to, build_dataset, build_job, convert_to_format
+from tests.support.learning import advance_model, advance_to, build_job
 
 
 def save_evaluation(model, weight, auc=0.9):
@@ -92,23 +89,3 @@ async def test_signing_again_changes_no_setting_in_any_round_of_an_extended_job(
     while not model.is_finished:
         assert (await sign_again(model)).job == model.job
         model = advance_model(model)
-
-
-def exhaust_format1_budget(kind):
-    model = convert_to_format(create_model(build_job()), 1)
-    model = advance_to(model.replace_progress(replace(model.progress, signed_job=None)), kind)
-    return advance_model(model, closed_count=50)
-
-
-async def test_format1_job_without_validation_budget_is_converted_and_finishes():
-    model = await sign_again(exhaust_format1_budget("evaluation"))
-    contributors = create_contributors(model.job, partition_dataset(build_dataset(), 24))
-    *_, last_round = simulate_rounds(model, contributors, Participation(0))
-    assert last_round.model.progress.final_evaluation.test is not None
-    assert contributors[0].ledger.get_lifetime_cost() <= model.progress.budget
-
-
-@pytest.mark.parametrize(("kind", "epsilon"), [("training", 8), ("evaluation", 7)])
-def test_format1_job_needs_training_budget_and_cannot_lower_a_spent_epsilon(kind, epsilon):
-    with pytest.raises(ConfigError, match="already spent"):
-        exhaust_format1_budget(kind).update_job(build_job(privacy=PrivacySettings(epsilon=epsilon)))

@@ -1,4 +1,4 @@
-"""A federation of each release is upgraded in mid-job, and taken back to its backup, by the steps of CHANGELOG.md."""
+"""A federation of each release is upgraded in mid-job, by the steps of CHANGELOG.md."""
 
 import csv
 import json
@@ -15,7 +15,6 @@ import safetensors.numpy
 from padsum.api import fetch_model
 from padsum.api.calls import call_coordinators, read_results
 from padsum.config.nodes import NodeConfig, list_listen_addresses, load_hospital_config, load_node_config
-from padsum.hospital.state import read_state
 from padsum.launcher.cluster import list_daemon_names
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.weights import load_weights, serialize_weights
@@ -290,51 +289,6 @@ def test_coordinators_of_different_releases_name_the_cause(recording, nodes):
     )
 
 
-def return_to_backup(release, nodes):
-    """Follow the way back from stopped nodes up to its `job resume`."""
-    if release.commit == FIRST_COMMIT:
-        shutil.rmtree(release.directory / "dataset")
-        shutil.copytree(release.directory / "original/dataset", release.directory / "dataset")
-        shutil.copy(release.directory / "original/federation/hospital-0/node.toml", nodes.directory / "hospital-0")
-        for path in nodes.directory.glob(f"hospital-*/data/{LEDGER_NAME}"):
-            ledger = json.loads(path.read_text())
-            ledger["costs"].pop("test", None)
-            ledger.pop("checksum", None)
-            path.write_text(json.dumps(ledger))
-    for path in nodes.directory.glob("coordinator-*"):
-        (path / "data").rename(path / "data-upgraded")
-        release.run_command(f"restore {path} backup")
-    # A bare majority waits for `recover`, which skips the round IDs that the hospitals have seen.
-    nodes.start(majority_names := ["coordinator-0", "coordinator-1"], is_release=True)
-    wait_until(lambda: "`padsum recover`" in json.dumps(release.get_status()), "the coordinators wait for the operator")
-    release.run_command("recover federation --yes")
-    nodes.start([name for name in nodes.names if name not in majority_names], is_release=True)
-
-
-def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(recording, nodes):
-    release = recording.release
-    upgrade_all_but_one_site(recording, nodes)
-    run_padsum("job", "pause", nodes.directory)
-    nodes.stop(nodes.names)
-    costs = read_ledger_costs(nodes.directory)
-    round_id = max(read_state(path).version.round_id for path in nodes.directory.glob("hospital-*/data"))
-
-    return_to_backup(release, nodes)
-    if release.commit == FIRST_COMMIT:
-        costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
-    release.run_command("job resume federation")
-
-    def get_complete_status():
-        status = release.get_status()
-        round_ids = [item["last_included_round_id"] or 0 for item in status.get("hospitals", ())]
-        return status if len(round_ids) == 12 and min(round_ids) > round_id else None
-
-    assert (
-        wait_until(get_complete_status, "every site takes part")["job"]["job_id"] == recording.status["job"]["job_id"]
-    )
-    assert_no_cost_fell(costs, nodes.directory)
-
-
 def upgrade_sites_before_job(release, nodes, *update_options):
     """Take the changelog's step 4 and then its step 3. Return the status once rounds run."""
     hospital_names = [name for name in nodes.names if name.startswith("hospital")]
@@ -351,28 +305,6 @@ def upgrade_sites_before_job(release, nodes, *update_options):
     run_padsum("job", "resume", nodes.directory)
     expected_count = status["saved_round_count"] + 3
     return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
-
-
-def test_second_upgrade_repeats_the_job_changes_of_the_first(recording, nodes):
-    update_options = ("--set", "privacy.epsilon=7.5")
-    upgrade_all_but_one_site(recording, nodes)
-    run_padsum("job", "pause", nodes.directory)
-    run_padsum("job", "update", nodes.directory, *update_options)
-
-    def count_updated_ledgers():
-        ledgers = (json.loads(path.read_text()) for path in nodes.directory.glob(f"hospital-*/data/{LEDGER_NAME}"))
-        return sum(item["revision"] == 2 for ledger in ledgers for item in ledger.get("revisions", {}).values())
-
-    wait_until(lambda: count_updated_ledgers() == 11, "the upgraded sites have stored revision 2")
-    nodes.stop(nodes.names)
-    # Without a round, the earlier release does not rewrite the ledgers, so they keep that revision.
-    return_to_backup(recording.release, nodes)
-    nodes.stop(nodes.names)
-    nodes.start([name for name in nodes.names if not name.startswith("hospital")])
-
-    status = upgrade_sites_before_job(recording.release, nodes, *update_options)
-
-    assert status["job"]["budget"] < recording.status["job"]["budget"]
 
 
 def test_upgraded_sites_confirm_the_log_while_a_coordinator_is_down(recording, nodes):

@@ -4,14 +4,12 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
-from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
 from padsum.datasets.partition import partition_dataset
-from padsum.learning import step_gain
 from padsum.learning.contributor import Contributor
 from padsum.learning.job import JobSpec, PrivacySettings
-from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.model import create_model
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
@@ -52,13 +50,6 @@ def simulate_job(job, dataset, hospital_count=16, **participation):
     """Return all saved rounds."""
     contributors = create_contributors(job, partition_dataset(dataset, hospital_count))
     return list(simulate_rounds(create_model(job), contributors, Participation(2, **participation)))
-
-
-def convert_to_format(model, format_version):
-    arrays = {
-        name: array for name, array in model._arrays.items() if name != step_gain.STATE_NAME or format_version > 3
-    }
-    return GlobalModel(replace(model.progress, format_version=format_version), arrays)
 
 
 def seed_noise(generator):

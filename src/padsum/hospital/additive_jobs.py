@@ -28,7 +28,7 @@ def _compute_summed_cost(ledger: PrivacyLedger, progress: JobProgress, hospital_
         return 0.0
     costs = {split: min(ledger.get_job_cost(split, progress.job_id), progress.budget) for split in SPLITS}
     ledger_cost = max(progress.get_patient_costs(costs).values())
-    if progress.signed_job is None or progress.started_in_format1:
+    if progress.signed_job is None or progress.has_record_level_rounds:
         # Such a job is stored without a valid signature, so a coordinator may have invented its budget.
         return ledger_cost
     logged_costs = progress.get_patient_costs(progress.list_logged_costs()[progress.job_id])

@@ -11,9 +11,9 @@ from padsum.datasets.dataset import DataError, Dataset, check_patients
 from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict
 from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel, compute_parameter_digest
+from padsum.learning.model import REPLAY_ONLY_MESSAGE, GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.progress import COST_TOLERANCE, FORMAT_VERSION, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import JobStatement, SignedJob
 from padsum.protocol.errors import ProtocolError
@@ -92,19 +92,8 @@ class JobVerifier:
 
 
 def check_model_format(progress: JobProgress) -> None:
-    if progress.format_version != FORMAT_VERSION:
-        raise JobRefusedError(
-            f"the job's model has format_version={progress.format_version} of an earlier release; "
-            "convert it with `padsum job update`"
-        )
-
-
-def check_split_budgets(progress: JobProgress) -> None:
-    if progress.has_additive_splits and not progress.is_finished:
-        raise JobRefusedError(
-            f"an earlier release has started this job of job.trainer={progress.job.trainer!r}, in which training and "
-            "statistics each had a patient's whole budget; export it and start a new one with --initial-model"
-        )
+    if progress.is_replay_only:
+        raise JobRefusedError(REPLAY_ONLY_MESSAGE)
 
 
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:

@@ -21,7 +21,6 @@ from padsum.learning.admission import (
     JobVerifier,
     check_compatibility,
     check_model_format,
-    check_split_budgets,
 )
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
@@ -144,7 +143,6 @@ class Contributor:
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
         self._revert_rejected_upload(model)
-        check_split_budgets(model.progress)
         check_model_format(model.progress)
         check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
         if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):

@@ -17,7 +17,6 @@ from padsum.learning import head
 from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.final import statistic
 from padsum.learning.job import JobSpec
-from padsum.learning.legacy import histograms
 from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
@@ -95,9 +94,7 @@ def get_noise_deviation(progress: JobProgress) -> float:
 
 def get_norm_bound(progress: JobProgress) -> float:
     """Return the largest norm of an honest hospital's values in the next round. A vote fits within it."""
-    if progress.format_version < 3 and progress.split != "train":
-        return histograms.get_norm_bound(progress.job, progress.kind)
-    return get_max_norm(progress.job, progress.kind, progress.format_version)
+    return get_max_norm(progress.job, progress.kind)
 
 
 def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
@@ -124,8 +121,8 @@ def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer
     if progress.kind != "training":
         return Quantizer(encoding.step, INT8_BOUND, deviation, encoding.honest_count, counts_clipping=False)
     sharing_count = encoding.honest_count if progress.job.can_share_noise else 1
-    options = _can_count_clipped_updates(progress.job), progress.format_version > 4
-    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, True, *options)
+    counts_updates = _can_count_clipped_updates(progress.job)
+    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, True, counts_updates)
 
 
 def read_clipped_fraction(
@@ -192,14 +189,14 @@ def compute_norm_ratio(
     signal = participant_count * get_norm_bound(progress) / quantizer.step
     signal *= job.block_count if is_training else 1
     # Error feedback carries values from rounds with other limits, and a repeated centering round a known center.
-    has_other_values = job.has_feedback or (progress.kind == "centering" and progress.format_version > 4)
+    has_other_values = job.has_feedback or progress.kind == "centering"
     signal *= bool(weight_limit) if has_other_values else weight_limit
     # Stochastic rounding has a variance of up to 1/4.
     variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
     deviation = math.sqrt(participant_count * variance)
     noise = deviation * (math.sqrt(len(values)) + _IMPLAUSIBLE_DEVIATIONS)
     ratio = math.sqrt(squared_norm / (noise * noise + signal * (signal + 2 * _IMPLAUSIBLE_DEVIATIONS * deviation)))
-    if is_training or progress.format_version < 3:
+    if is_training:
         return ratio
     # The repeats of a statistic differ only by noise, which is a much lower bound than that of the values.
     layout = build_statistic_layout(progress)
@@ -212,13 +209,12 @@ def compute_norm_ratio(
 class StatisticLayout:
     """A short vector of sums, sent `repeat_count` times at a scale that keeps its norm, for range and precision.
 
-    `max_value_share` is the largest single value that needs no clamp, over the bound on the vector's norm. With
-    `is_alternating`, every second repeat is negated, so that an upload of one repeated byte shows as scatter.
+    `max_value_share` is the largest single value that needs no clamp, over the bound on the vector's norm.
+    Every second repeat is negated, so that an upload of one repeated byte shows as scatter.
     """
 
     value_count: int
     max_value_share: float
-    is_alternating: bool = False
 
     @property
     def repeat_count(self) -> int:
@@ -226,7 +222,7 @@ class StatisticLayout:
 
     @property
     def _signs(self) -> NDArray[np.int8]:
-        return np.resize(np.array([1, -1 if self.is_alternating else 1], np.int8), (self.repeat_count, 1))
+        return np.resize(np.array([1, -1], np.int8), (self.repeat_count, 1))
 
     def spread_values(self, values: NDArray[np.floating]) -> NDArray[np.floating]:
         return np.ravel(values / math.sqrt(self.repeat_count) * self._signs)
@@ -242,7 +238,7 @@ class StatisticLayout:
 
 def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
     """Return the layout of any round but a training round."""
-    return StatisticLayout(*_get_statistic_size(progress), is_alternating=progress.format_version > 4)
+    return StatisticLayout(*_get_statistic_size(progress))
 
 
 def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
@@ -251,8 +247,6 @@ def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
         # After a projection, the count has a larger share of the norm if the features cancel.
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
         return progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT
-    if progress.format_version < 3:
-        return histograms.get_layout(progress)
     label_count = len(progress.job.labels)
     if progress.kind in FINAL_KINDS:
         max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)

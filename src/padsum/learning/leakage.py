@@ -20,7 +20,6 @@ from padsum.learning.contributor import Contributor
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.prevalence import DRIFT_ROUND_COUNT, build_intercepts, correlate_surplus
-from padsum.learning.progress import FORMAT_VERSION
 from padsum.learning.simulation import SavedRound
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
@@ -59,8 +58,8 @@ class LeakageProbe:
                 f"the estimates need the built-in head and coordinate_fraction=1, not trainer={job.trainer!r} "
                 f"and coordinate_fraction={job.coordinate_fraction}"
             )
-        if (version := model.progress.format_version) != FORMAT_VERSION:
-            raise PadsumError(f"the job has models of format_version={version}, whose rounds no hospital can repeat")
+        if model.progress.is_replay_only:
+            raise PadsumError("the job is from an earlier release, whose rounds no hospital can repeat")
         if job.rounds * self._value_count > MAX_VALUE_COUNT:
             raise PadsumError(f"rounds={job.rounds} times {self._value_count} parameters exceeds {MAX_VALUE_COUNT}")
         self._head = BuiltinHead(job)

@@ -13,14 +13,14 @@ from msgspec.structs import replace
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning import encoding, head, rounds, step_gain
 from padsum.learning.job import JobSpec
-from padsum.learning.legacy import format1
-from padsum.learning.legacy.fields import select_fields
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
+from padsum.legacy.model import inputs, replay
+from padsum.legacy.model.upgrade import upgrade_progress
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
 from padsum.protocol.model import RoundSummary
@@ -36,6 +36,9 @@ FIXED_FIELDS: Final = (
     "parameter_count",
     "control_variates",
     "tensors",
+)
+REPLAY_ONLY_MESSAGE: Final = (
+    "an earlier release has started this job; export it, and continue with `padsum job start --initial-model`"
 )
 # A short job takes large steps, and would lose AUC to stale gradients (journal/decisions/stale-updates.md).
 _ROUNDS_PER_PENDING_ROUND: Final = 100
@@ -130,7 +133,7 @@ class GlobalModel:
     def needs_probe(self, sender_ids: Collection[int], /) -> bool:
         """A repeated centering round has a third of the weight, and no earlier sum of the job has checked a sender."""
         progress = self.progress
-        if progress.kind != "centering" or not progress.is_released_once or progress.format_version < 4:
+        if progress.kind != "centering" or not progress.is_released_once:
             return False
         probed_lists = progress.probed_lists
         return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
@@ -147,16 +150,9 @@ class GlobalModel:
 
     def apply_aggregate(self, total: IntegerVector, summary: RoundSummary) -> "GlobalModel":
         """Return the next version. Any integers give finite parameters, and the same bits on every machine."""
-        if total.shape != (self.task.length,) or summary.participant_count < 1:
-            raise ModelError(
-                f"an aggregate with shape={total.shape} and participant_count={summary.participant_count} "
-                f"does not fit a task with length={self.task.length}"
-            )
-        if self.progress.format_version == 1:
-            progress, arrays = format1.apply_round(self.progress, self._arrays, total, summary)
-        else:
-            quantizer = self.build_quantizer(summary.encoding)
-            progress, arrays = rounds.apply_round(self.progress, self._arrays, total, summary, quantizer)
+        self._check_aggregate(total, summary)
+        quantizer = self.build_quantizer(summary.encoding)
+        progress, arrays = rounds.apply_round(self.progress, self._arrays, total, summary, quantizer)
         return GlobalModel(progress, {**self._arrays, **arrays})
 
     def replace_progress(self, progress: JobProgress) -> "GlobalModel":
@@ -185,25 +181,44 @@ class GlobalModel:
             budget=calibrate_budget(job.privacy),
             revision=revision,
             signed_job=signed_job,
-            format_version=FORMAT_VERSION,
             unsaved_costs=self.progress.list_unsaved_costs(),
         )
         has_new_layout = (job.bits, job.block_count) != (self.job.bits, self.job.block_count)
         if has_new_layout or job.privacy.enabled or job.control_variates:
             progress = replace(progress, adaptive_step=0.0)
-        if self.progress.format_version == 1 and (best := progress.best_evaluation) and best.mean_auc is not None:
-            progress = replace(progress, highest_evaluation=best)
         state = _create_state(job)
         # Each hospital's control variate restarts from 0 in a new revision, and "control" is their sum.
         kept_names = {"parameters", "best_parameters", *state} - {"control"}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
 
+    def check_consistency(self) -> None:
+        """Raise ModelError unless the progress and the arrays fit the job."""
+        job, final = self.job, self.progress.final_evaluation
+        if job.privacy.enabled and self.progress.budget < 1e-12:
+            raise ModelError(f"the model is malformed: a private job has budget={self.progress.budget}")
+        if final and any(item.label_count != len(job.labels) for item in (final.validation, final.test) if item):
+            raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
+        lengths = {name: len(array) for name, array in self._arrays.items()}
+        if lengths != (expected_lengths := self._get_expected_lengths()):
+            raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")
+        if not all(_is_bounded(array, is_squared=name == "second_moment") for name, array in self._arrays.items()):
+            raise ModelError("the model has non-finite or out-of-range values")
+
+    def _check_aggregate(self, total: IntegerVector, summary: RoundSummary) -> None:
+        if total.shape != (self.task.length,) or summary.participant_count < 1:
+            raise ModelError(
+                f"an aggregate with shape={total.shape} and participant_count={summary.participant_count} "
+                f"does not fit a task with length={self.task.length}"
+            )
+
+    def _get_expected_lengths(self) -> dict[str, int]:
+        names = ("parameters", "best_parameters") if self.progress.best_evaluation else ("parameters",)
+        return _get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
+
     def _iterate_parts(self) -> Iterator[bytes | memoryview]:
         """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""
-        version = self.progress.format_version
-        progress = self.progress if version == FORMAT_VERSION else select_fields(self.progress, version)
         # The last byte is the header of the empty map `arrays`, whose low bits hold the entry count.
-        header = msgspec.msgpack.encode(_StoredModel(version, progress, {}))
+        header = msgspec.msgpack.encode(_StoredModel(FORMAT_VERSION, self.progress, {}))
         yield header[:-1] + bytes([header[-1] + len(self._arrays)])
         for name, array in self._arrays.items():
             data = array.astype("<f4", copy=False).data.cast("B")
@@ -213,6 +228,32 @@ class GlobalModel:
             else:
                 yield _BIN32_TAG + len(data).to_bytes(4, "big")
                 yield data
+
+
+class ReplayedModel(GlobalModel):
+    """A version that an earlier release has stored. `frozen` defines its bytes and rounds; `progress` is a view."""
+
+    def __init__(self, frozen: replay.FrozenModel) -> None:
+        super().__init__(msgspec.convert(upgrade_progress(frozen.progress), JobProgress), frozen.arrays)
+        self.frozen = frozen
+
+    @cached_property
+    def task(self) -> Task:
+        return self.frozen.build_task()
+
+    def apply_aggregate(self, total: IntegerVector, summary: RoundSummary) -> GlobalModel:
+        self._check_aggregate(total, summary)
+        frozen_summary = inputs.RoundSummary(*(getattr(summary, name) for name in inputs.RoundSummary._fields))
+        return ReplayedModel(self.frozen.apply_aggregate(total, frozen_summary))
+
+    def replace_progress(self, progress: JobProgress) -> GlobalModel:
+        return self
+
+    def _get_expected_lengths(self) -> dict[str, int]:
+        return self.frozen.get_expected_lengths()
+
+    def _iterate_parts(self) -> Iterator[bytes | memoryview]:
+        yield self.frozen.serialize()
 
 
 def create_model(
@@ -280,30 +321,21 @@ def compute_parameter_digest(parameters: FloatArray) -> bytes:
 def load_model(data: bytes) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
-        version = msgspec.msgpack.decode(data, type=_Versioned).format_version
-        if version not in range(1, FORMAT_VERSION):
-            check_format_version("model", version, FORMAT_VERSION, ModelError)
-        stored = msgspec.msgpack.decode(data, type=_StoredModel)
-        arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
+        model = _decode_model(data)
     except (msgspec.DecodeError, ConfigError, ValueError) as error:
         raise ModelError(f"the model is malformed: {error}") from error
-    job = stored.progress.job
-    if job.privacy.enabled and stored.progress.budget < 1e-12:
-        raise ModelError(f"the model is malformed: a private job has budget={stored.progress.budget}")
-    final = stored.progress.final_evaluation
-    if final and any(item.label_count != len(job.labels) for item in (final.validation, final.test) if item):
-        raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
-    parameter_count = head.get_parameter_count(job)
-    expected_lengths = _get_state_lengths(job, version)
-    expected_lengths["parameters"] = parameter_count
-    if stored.progress.best_evaluation is not None:
-        expected_lengths["best_parameters"] = parameter_count
-    lengths = {name: len(array) for name, array in arrays.items()}
-    if lengths != expected_lengths:
-        raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")
-    if not all(_is_bounded(array, is_squared=name == "second_moment") for name, array in arrays.items()):
-        raise ModelError("the model has non-finite or out-of-range values")
-    return GlobalModel(replace(stored.progress, format_version=version), arrays)
+    model.check_consistency()
+    return model
+
+
+def _decode_model(data: bytes) -> GlobalModel:
+    version = msgspec.msgpack.decode(data, type=_Versioned).format_version
+    if version in replay.FORMAT_VERSIONS:
+        return ReplayedModel(replay.decode_model(data))
+    check_format_version("model", version, FORMAT_VERSION, ModelError)
+    stored = msgspec.msgpack.decode(data, type=_StoredModel)
+    arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
+    return GlobalModel(stored.progress, arrays)
 
 
 def has_settings(progress: JobProgress, job: JobSpec) -> bool:
@@ -317,6 +349,8 @@ def _is_equal(first: object, second: object) -> bool:
 
 
 def _check_update(progress: JobProgress, job: JobSpec) -> None:
+    if progress.is_replay_only:
+        raise ConfigError(REPLAY_ONLY_MESSAGE)
     if progress.is_finished and has_settings(progress, job):
         # A hospital that has missed the last model stores it only with a valid signature.
         return
@@ -325,17 +359,14 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
             raise ConfigError(
                 f"job.{name}={getattr(job, name)!r} differs from {getattr(progress.job, name)!r}; start a new job"
             )
-    for name in ("enabled",) if progress.format_version == 1 else ("enabled", "hospital_level"):
+    for name in ("enabled", "hospital_level"):
         if getattr(job.privacy, name) != getattr(progress.job.privacy, name):
             raise ConfigError(f"job.privacy.{name}={getattr(job.privacy, name)!r} cannot change; start a new job")
     if job.rounds <= progress.round_count:
         raise ConfigError(f"job.rounds={job.rounds} does not exceed the {progress.round_count} rounds already saved")
     if job.rounds < (min_rounds := get_min_rounds(progress, job)):
         raise ConfigError(f"job.rounds={job.rounds} leaves no room for the final rounds, which need {min_rounds}")
-    spent_cost, privacy = max(progress.spent_costs.values(), default=0.0), progress.job.privacy
-    if progress.started_in_format1 and (job.privacy.epsilon, job.privacy.delta) == (privacy.epsilon, privacy.delta):
-        # In format 1, a few abandoned evaluations exhaust the validation budget, which training does not need.
-        spent_cost = progress.spent_costs.get("train", 0.0)
+    spent_cost = max(progress.spent_costs.values(), default=0.0)
     if job.privacy.enabled and calibrate_budget(job.privacy) <= spent_cost:
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 
@@ -384,11 +415,11 @@ def _is_bounded(array: FloatArray, is_squared: bool = False) -> bool:
 
 
 def _create_state(job: JobSpec) -> dict[str, FloatArray]:
-    return {name: np.zeros(length, np.float32) for name, length in _get_state_lengths(job, FORMAT_VERSION).items()}
+    return {name: np.zeros(length, np.float32) for name, length in _get_state_lengths(job).items()}
 
 
-def _get_state_lengths(job: JobSpec, format_version: int) -> dict[str, int]:
+def _get_state_lengths(job: JobSpec) -> dict[str, int]:
     lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
-    if job.balances_classes and format_version > 3:
+    if job.balances_classes:
         lengths[step_gain.STATE_NAME] = (job.feature_count + 1) * len(job.labels) + 1
     return lengths

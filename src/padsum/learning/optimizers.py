@@ -25,7 +25,6 @@ _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
 _BALANCED_DIRECTION_SCALE: Final = 0.006  # See journal/decisions/constant-rate.md.
-_FORMAT3_DIRECTION_SCALE: Final = 0.0057
 _DECAY_SHARE: Final = 0.1  # Of the rounds of a job with balanced classes.
 _FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
@@ -46,13 +45,11 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
     if job.hospital_level == "off":
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
-    if job.balances_classes and progress.format_version > 2:
+    if job.balances_classes:
         # A direction with more noise takes shorter steps: with less budget or fewer hospitals.
-        is_format3 = progress.format_version == 3
-        term_count = participant_count * (len(job.labels) if is_format3 else 1)
-        noise_factor = math.sqrt(term_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
+        noise_factor = math.sqrt(participant_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
         noise_factor *= 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-        return (_FORMAT3_DIRECTION_SCALE if is_format3 else _BALANCED_DIRECTION_SCALE) / noise_factor
+        return _BALANCED_DIRECTION_SCALE / noise_factor
     noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
     label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
     return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
@@ -70,7 +67,7 @@ def get_learning_rate(progress: JobProgress) -> float:
     if job.optimizer == "adam":
         default_rate *= 2 * _BUILTIN_ADAM_OFFSET
     rate = job.learning_rate or default_rate
-    if job.balances_classes and progress.format_version > 3:
+    if job.balances_classes:
         # Most directions keep the noise of every round, which is least for a given sum of rates if those are equal.
         return rate / 2 * min(progress.remaining_round_count / (_DECAY_SHARE * job.rounds), 1)
     return rate * progress.remaining_round_count / job.rounds
@@ -85,7 +82,7 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     visit_count = progress.training_count // job.block_count + 1
     first_moment = state["first_moment"]
     moment_rounds: float = _FIRST_MOMENT_ROUNDS
-    if progress.format_version > 1 and job.hospital_level != "off":
+    if job.hospital_level != "off":
         moment_rounds = min(moment_rounds, 1 + job.rounds * _BOUNDED_MOMENT_SHARE)
     first_moment += (direction - first_moment) * np.float32(min(job.block_count / moment_rounds, 1))
     if job.optimizer == "momentum":

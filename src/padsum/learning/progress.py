@@ -15,7 +15,7 @@ from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
-FORMAT_VERSION: Final = 5
+FORMAT_VERSION: Final = 6
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
 MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
@@ -71,8 +71,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     """`budget` and `spent_costs` are in the units of privacy.accounting; `budget` is 0 without privacy.
 
     The splits have disjoint patients, so each has the whole budget. `revision` counts job updates.
-    `clipped_fraction` is None where it cannot be published. The rounds of an earlier `format_version` follow
-    `legacy`, and with `format_version=1` the job has no signature.
+    `clipped_fraction` is None where it cannot be published.
     """
 
     job: JobSpec
@@ -91,11 +90,14 @@ class JobProgress(msgspec.Struct, frozen=True):
     centering_update_count: Count = 0
     evaluations: tuple[Evaluation, ...] = ()
     best_evaluation: Evaluation | None = None
-    highest_auc: float = 0.0  # Format 1 only.
     highest_evaluation: Evaluation | None = None
     rejected_sums: RejectedSums | None = None
     signed_job: SignedJob | None = None
     format_version: int = FORMAT_VERSION
+    # An earlier release has stored the model. It can be read and exported, but the job has no further round.
+    is_replay_only: bool = False
+    # Its first rounds protected single records, and no hospital, whatever `job.hospital_level` says.
+    has_record_level_rounds: bool = False
     final_evaluation: FinalEvaluation | None = None
     participation: dict[Split, ParticipationCosts] = {}
     centering_round_id: int | None = None
@@ -124,12 +126,6 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.job_id, self.last_round_id, self.closed_round_count
 
     @property
-    def started_in_format1(self) -> bool:
-        """If so, the job's first rounds had no hospital-level protection, whatever `job.hospital_level` is now."""
-        signed_job = self.signed_job
-        return self.format_version == 1 if signed_job is None else not signed_job.decode_statement().parameter_digest
-
-    @property
     def has_additive_splits(self) -> bool:
         """Whether an earlier release has let patients spend a whole budget in training and another in statistics."""
         if not self.job.has_overlapping_splits:
@@ -140,7 +136,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def effective_job(self) -> JobSpec:
         """The job, with the `hospital_level` that has held in all of its rounds."""
         job = self.job
-        return replace(job, privacy=replace(job.privacy, hospital_level="off")) if self.started_in_format1 else job
+        return replace(job, privacy=replace(job.privacy, hospital_level="off")) if self.has_record_level_rounds else job
 
     @property
     def remaining_round_count(self) -> int:
@@ -160,19 +156,17 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def has_votes(self) -> bool:
         """Whether each evaluation also asks the hospitals to compare the latest parameters with the best."""
-        return self.format_version > 1 and self.job.privacy.enabled
+        return self.job.privacy.enabled
 
     @property
     def final_round_count(self) -> int:
-        has_final = self.format_version > 1 and self.evaluation_interval and self.job.rounds >= MIN_FINAL_JOB_ROUNDS
+        has_final = self.evaluation_interval and self.job.rounds >= MIN_FINAL_JOB_ROUNDS
         return len(FINAL_KINDS) if has_final else 0
 
     @property
     def earlier_best_evaluation(self) -> Evaluation | None:
         """The best evaluation, unless the round before has found the latest parameters to be the best."""
         latest = self.evaluations[-1] if self.evaluations else None
-        if self.format_version < 4 and (not self._is_evaluated or latest is None or latest.mean_auc is None):
-            return None
         return None if latest == self.best_evaluation else self.best_evaluation
 
     @property
@@ -203,7 +197,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             return "training"
         if remaining_count <= self.final_round_count:
             # An extended job has too little budget left to match the test that its best version has.
-            if self.format_version > 3 and self.is_best_tested:
+            if self.is_best_tested:
                 return "training"
             final, counted_round_id = self.final_evaluation, self.counted_round_id or self.last_round_id
             is_calibrated = final is not None and final.validation.round_id == counted_round_id
@@ -251,14 +245,14 @@ class JobProgress(msgspec.Struct, frozen=True):
         The noise is fixed, so a hospital reaches a cost below `max_round_cost` by scaling its values down. No number of
         abandoned rounds exhausts the budget.
         """
-        if self.is_released_once and spent_cost and self.format_version > 2:
+        if self.is_released_once and spent_cost:
             # Any cost counts as a whole first attempt, or a forged small one would leave repeats at a high weight.
             spent_cost = max(spent_cost, self.max_round_cost)
             share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) * _REPEAT_SHARE
         elif self.kind == "centering":
             share = max(_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost, 0.0) / 2
             # The weight of attempt n is about 2 / n. With halving costs, the count would soon be lost in the noise.
-            share *= share / self.max_round_cost if self.format_version > 3 and self.budget else 1
+            share *= share / self.max_round_cost if self.budget else 1
         else:
             share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
         return min(max(share, 0.0), self.max_round_cost)
@@ -393,13 +387,11 @@ class JobProgress(msgspec.Struct, frozen=True):
             listed_ids = {key for item in (costs, *self.participation.values()) for key in item.listed_costs}
             costs = costs.add_rounds(self.max_round_cost * skipped_count, 0, tuple(listed_ids))
         progress = self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
-        if not self.budget and self.format_version < 5:
-            return progress
         return replace(progress, participation=self.participation | {self.split: costs})
 
     def _count_lost_rounds(self, summary: RoundSummary) -> int:
         """Return a bound on the rounds that were abandoned before `summary`. Leaders have skipped the other IDs."""
-        if self.format_version < 4 or self.abandoned_round_count is None or summary.abandoned_round_count is None:
+        if self.abandoned_round_count is None or summary.abandoned_round_count is None:
             return _MAX_CHARGED_ATTEMPT_COUNT
         closed_count = summary.closed_round_count - self.closed_round_count - 1
         return max(summary.abandoned_round_count - self.abandoned_round_count, closed_count, 0)
@@ -438,8 +430,6 @@ class JobProgress(msgspec.Struct, frozen=True):
     def _needs_centering(self) -> bool:
         if not self.job.has_center or self.training_count:
             return False
-        if self.format_version == 1:
-            return self.centering_count < max(round(self.job.rounds * CENTERING_SHARE), 1)
         # With hospital-level noise on the whole vector, the error of the center would exceed its norm.
         if self.job.hospital_level == "vector":
             return False

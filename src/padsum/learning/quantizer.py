@@ -53,7 +53,7 @@ class Quantizer:
     `sharing_count` honest participants supply it together, which needs `bound=127`. With `sharing_count=1`, each
     hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow
     the values: one for the clamped fraction, then zeros. With `counts_clipped_updates`, the last one instead says
-    whether `values` has norm 1. Without `has_check_symbols`, in earlier formats, no zeros but more clip symbols follow.
+    whether `values` has norm 1.
     """
 
     step: float
@@ -62,7 +62,6 @@ class Quantizer:
     sharing_count: int
     counts_clipping: bool
     counts_clipped_updates: bool = False
-    has_check_symbols: bool = True
 
     @property
     def is_noise_shared(self) -> bool:
@@ -118,14 +117,13 @@ class Quantizer:
 
     def read_clipped_fraction(self, total: IntegerVector, participant_count: int) -> float:
         """Return the share of clamped values: the square of the participants' mean square root of it."""
-        symbols = self._get_clip_symbols(total)[: 1 if self.has_check_symbols else None]
-        mean_symbol = int(sum(symbols)) / (len(symbols) * participant_count)
+        mean_symbol = self._get_clip_symbols(total)[0] / participant_count
         root = min(max(mean_symbol / self._full_scale, 0.0), 1.0)
         return root * root * _MAX_CLIPPED_FRACTION
 
     def has_wrong_check_symbols(self, total: IntegerVector) -> bool:
         """Return whether a sum is nonzero where every upload is 0. That exposes garbage within the honest norm too."""
-        return self.counts_clipping and self.has_check_symbols and any(self._get_clip_symbols(total)[1:])
+        return self.counts_clipping and any(self._get_clip_symbols(total)[1:])
 
     def _get_clip_symbols(self, total: IntegerVector) -> list[int]:
         symbols: list[int] = total[-CLIP_SYMBOL_COUNT : len(total) - self.counts_clipped_updates].tolist()

@@ -11,7 +11,6 @@ from padsum.learning import encoding, head, optimizers, step_gain
 from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
-from padsum.learning.legacy import histograms
 from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer, iterate_chunks
@@ -33,9 +32,7 @@ def apply_round(
     participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
     norm_ratio = encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)
     if norm_ratio > 1 or quantizer.has_wrong_check_symbols(total):
-        is_counted = base.format_version < 3
-        progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
-        return _reject_sum(progress, summary, norm_ratio), {}
+        return _reject_sum(base.skip_round(summary, weight_limit == PROBE_LIMIT), summary, norm_ratio), {}
     if weight_limit == PROBE_LIMIT:
         probed_lists = (*base.probed_lists, summary.participant_ids)[:MAX_PROBED_LIST_COUNT]
         return replace(base.skip_round(summary, is_probe=True), probed_lists=probed_lists), {}
@@ -72,21 +69,19 @@ def apply_centering(
     weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
     total_weight = progress.centering_weight + weight
     feature_sum = values[:-1]
-    if base.format_version > 1:
-        # The James-Stein estimate: a sum that is mostly noise gives a center near 0.
-        squared_norm = math.fsum(value * value for value in feature_sum.tolist())
-        feature_sum *= max(1 - len(feature_sum) * deviation * deviation / max(squared_norm, 1e-30), 0.0)
+    # The James-Stein estimate: a sum that is mostly noise gives a center near 0.
+    squared_norm = math.fsum(value * value for value in feature_sum.tolist())
+    feature_sum *= max(1 - len(feature_sum) * deviation * deviation / max(squared_norm, 1e-30), 0.0)
     parameters = arrays["parameters"].copy()
     center = parameters[: len(feature_sum)]
     center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
     center[:] = np.clip(center_sum / total_weight, -1, 1)
-    if base.format_version > 3 and base.job.hospital_level == "off":
+    if base.job.hospital_level == "off":
         # The count divides every later step, and a repeated round has scaled it down.
         total_weight /= estimate_weight(encoding.get_weight_limit(summary.encoding))
     update_count = progress.centering_update_count + summary.participant_count
     progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
-    if base.format_version > 2:
-        progress = replace(progress, centering_round_id=summary.round_id)
+    progress = replace(progress, centering_round_id=summary.round_id)
     return progress, {"parameters": parameters}
 
 
@@ -123,8 +118,7 @@ def record_evaluation(
     if base.has_votes:
         votes = float(values[-1]) / VOTE_SIZE, deviation / VOTE_SIZE
         values, deviation = values[:-1] / VOTED_VALUE_SCALE, deviation / VOTED_VALUE_SCALE
-    compute_results = compute_label_results if base.format_version > 2 else histograms.compute_label_results
-    results = compute_results(values, deviation)
+    results = compute_label_results(values, deviation)
     evaluation = Evaluation(
         summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results, *votes
     )
@@ -134,7 +128,7 @@ def record_evaluation(
 def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
     data = values.astype("<f4").tobytes()
-    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation, base.format_version > 2)
+    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation)
     if base.kind == "test" and base.final_evaluation is not None:
         return replace(base.final_evaluation, test=final_sum)
     if best := base.earlier_best_evaluation:
@@ -162,7 +156,7 @@ def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
 def _is_latest_presumed_best(progress: JobProgress) -> bool:
     """An undefined evaluation is no evidence against a version, but neither overturns a rejection or a final result."""
     is_previous_best = progress.evaluations[-2:-1] == (progress.best_evaluation,)
-    return progress.format_version > 4 and is_previous_best and progress.final_evaluation is None
+    return is_previous_best and progress.final_evaluation is None
 
 
 def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:

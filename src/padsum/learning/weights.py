@@ -51,9 +51,7 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
         round_count = final.round_count
     elif best:
         evaluation = progress.best_evaluation
-        # Format 1 selected a best version at any noise level.
-        is_defined = progress.highest_evaluation is not None or progress.started_in_format1
-        if model.best_parameters is None or evaluation is None or not is_defined:
+        if model.best_parameters is None or evaluation is None or progress.highest_evaluation is None:
             raise PadsumError(
                 f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC; omit --best"
             )

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from padsum.coordinator.ledgers import (
     add_lost_costs,
-    awaits_lost_costs,
     build_reconciled_model,
     get_reported_progress,
     record_job_start,
@@ -30,7 +29,6 @@ from tests.support.learning import (
     advance_to,
     build_contributor,
     build_job,
-    convert_to_format,
     save_round,
     upload_update,
 )
@@ -154,16 +152,6 @@ def test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again(t
     assert (add_lost_costs(leader, progress) != progress) == is_earlier_format
 
 
-def test_converted_job_takes_the_costs_that_an_earlier_releases_recovery_has_lost(witnesses):
-    recovered = run_rounds(create_model(JOB), witnesses, 2)
-    lost = run_rounds(recovered, witnesses, 10)
-    earlier = load_model(convert_to_format(recovered, 3).serialize())
-    converted = earlier.update_job(JOB)
-    leader = create_leader(converted, [item.summarize_ledger(converted) for item in witnesses], last_saved_id=1001)
-    assert awaits_lost_costs(leader)
-    assert build_reconciled_model(leader).spent_cost == pytest.approx(lost.spent_cost)
-
-
 @pytest.mark.parametrize("later_job_count", [0, 1, 2])
 def test_forfeited_reservations_of_a_job_count_only_if_a_recovery_has_followed_its_start(tmp_path, later_job_count):
     model = run_rounds(record_job_start(create_leader(create_model(JOB), []), create_model(JOB)), [], 2)
@@ -237,14 +225,6 @@ async def test_job_resumes_only_if_its_rounds_cannot_avoid_every_witness(
     leader = create_leader(model := create_model(JOB), summaries, last_saved_id)
     with pytest.raises(JobStateError, match=r"27 of the required 28.*--initial-model") if is_refused else nullcontext():
         await wait_for_summaries(leader, model.progress, min_participants=14)
-
-
-async def test_converted_job_also_awaits_the_witnesses_of_an_earlier_releases_recovery(monkeypatch):
-    monkeypatch.setattr("padsum.coordinator.ledgers.REPORT_TIMEOUT_S", 0.0)
-    converted = load_model(convert_to_format(run_rounds(create_model(JOB), [], 2), 3).serialize()).update_job(JOB)
-    leader = create_leader(converted, [LedgerSummary()] * 27 + [None] * 13, last_saved_id=1001)
-    with pytest.raises(JobStateError, match="27 of the required 28"):
-        await wait_for_summaries(leader, converted.progress, min_participants=14)
 
 
 def test_one_hospital_invents_no_job_and_no_cost_above_the_budget():

@@ -52,7 +52,8 @@ def run_job_of_an_earlier_release():
 
 def test_job_of_an_earlier_release_is_refused_and_shows_the_sum_of_its_splits():
     model = run_job_of_an_earlier_release()
-    model, contributor = model.update_job(model.job), build_contributor(trainer=ScoringTrainer(1))
+    model = model.replace_progress(replace(model.progress, is_replay_only=True))
+    contributor = build_contributor(trainer=ScoringTrainer(1))
     with pytest.raises(JobRefusedError, match="--initial-model"):
         contributor.compute(model)
     expected_cost = model.progress.get_spent_cost("train") + model.progress.get_spent_cost("validation")

@@ -92,7 +92,7 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
     if status.epsilon is None:
         yield "Privacy", "differential privacy is OFF: many sums together can reveal a hospital's update"
     else:
-        unit = "record" if progress.format_version == 1 else "patient"
+        unit = "record" if progress.has_record_level_rounds else "patient"
         yield (
             "Privacy",
             f"{unit}-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}",

@@ -85,7 +85,7 @@ function listJobFigures({ status, job_state, evaluations }) {
   const aucDetail = latest?.mean_auc === null
     ? `too noisy or too few patients at round ${formatCount(latest.round_count)}`
     : latest && `at round ${formatCount(latest.round_count)}${labelCount ? `, over ${labelCount}` : ""}`;
-  const unit = job.format_version === 1 ? "record" : "patient";
+  const unit = job.has_record_level_rounds ? "record" : "patient";
   return [
     ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
     ["Validation AUC", auc, aucDetail ?? "no evaluation yet"],

@@ -7,12 +7,11 @@ import numpy as np
 
 from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
-from padsum.learning.final import fitting
+from padsum.learning.final import fitting, unbalanced
 from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, merge_thresholds
 from padsum.learning.final.metrics import INTERVAL_LEVELS, REPLICATE_COUNT, Estimate, LabelAnalysis, LabelMetrics
 from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
-from padsum.learning.legacy import final_sums
 
 _NORMAL_QUANTILE: Final = 1.96
 _MAX_WIDTH: Final = 2 * _NORMAL_QUANTILE * MAX_STANDARD_ERROR  # A wider interval is mostly noise.
@@ -33,7 +32,7 @@ def compute_federated_metrics(final: FinalEvaluation, prevalences: Sequence[floa
     if final.test.is_balanced:
         thresholds = list(fitting.choose_test_thresholds(final.validation))
     else:
-        thresholds = [item for item, _ in final_sums.choose_test_thresholds(final.validation)]
+        thresholds = [item for item, _ in unbalanced.choose_test_thresholds(final.validation)]
     items = zip(fitting.decode_curves(final.test), thresholds, fitting.fit_calibration(final), prevalences, strict=True)
     return [
         _analyze_curves(curves, edges, calibration, prevalence) if curves else None

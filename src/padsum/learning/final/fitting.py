@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from scipy import optimize, special  # type: ignore[import-untyped]
 
 from padsum.learning.calibration import NEUTRAL_PREVALENCE, LabelCalibration
+from padsum.learning.final import unbalanced
 from padsum.learning.final.curves import (
     OPERATING_REPEAT_COUNT,
     QUANTILE_LEVELS,
@@ -25,7 +26,6 @@ from padsum.learning.final.curves import (
     merge_thresholds,
 )
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, FinalEvaluation, FinalSum
-from padsum.learning.legacy import final_sums
 
 TARGET_SENSITIVITY: Final = 0.9
 # The separation is the distance between the classes' means, in deviations. These give AUCs of 0.514 and 0.9998.
@@ -62,7 +62,7 @@ class _NormalClasses:
 
 
 def decode_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:
-    return decode_balanced_curves(final_sum) if final_sum.is_balanced else final_sums.decode_curves(final_sum)
+    return decode_balanced_curves(final_sum) if final_sum.is_balanced else unbalanced.decode_curves(final_sum)
 
 
 def fit_calibration(final: FinalEvaluation) -> tuple[LabelCalibration | None, ...]:
@@ -70,7 +70,7 @@ def fit_calibration(final: FinalEvaluation) -> tuple[LabelCalibration | None, ..
     calibration = [item.build_calibration() if item else None for item in _fit_labels(final.validation)]
     if final.test is None or final.test.is_balanced:
         return tuple(calibration)
-    pairs = zip(calibration, final_sums.choose_test_thresholds(final.validation), strict=True)
+    pairs = zip(calibration, unbalanced.choose_test_thresholds(final.validation), strict=True)
     return tuple(item and replace(item, thresholds=operating) for item, (_, operating) in pairs)
 
 

@@ -22,14 +22,14 @@ CALIBRATION_THRESHOLDS: Final = 1.5 * np.sinh(np.linspace(-3, 3, THRESHOLD_COUNT
 class FinalSum(msgspec.Struct, frozen=True):
     """The summed vectors as little-endian float32, and the standard deviation of the noise in each value.
 
-    A sum of model format 2 is not `is_balanced`, and has the rows of `legacy.final_sums`.
+    A sum of model format 2 is not `is_balanced`, and has the rows of `unbalanced`.
     """
 
     round_id: int
     participant_count: int
     values: bytes
     deviation: float
-    is_balanced: bool = False
+    is_balanced: bool = True
 
     @property
     def label_count(self) -> float:

@@ -207,5 +207,5 @@ def _describe_privacy(progress: JobProgress) -> str:
         f"adding or removing one patient at one hospital, with epsilon {privacy.epsilon:g} and delta {privacy.delta:g} "
         f"(spent: epsilon {compute_spent_epsilon(progress):.2f}), provided that no more hospitals collude than the "
         "federation's threshold. Other jobs on the same patients add to this. "
-        + (_FORMAT1_STATEMENT if progress.started_in_format1 else _HOSPITAL_STATEMENTS[privacy.hospital_level])
+        + (_FORMAT1_STATEMENT if progress.has_record_level_rounds else _HOSPITAL_STATEMENTS[privacy.hospital_level])
     )

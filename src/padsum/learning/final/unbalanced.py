@@ -16,7 +16,7 @@ from padsum.learning.final.curves import (
     merge_thresholds,
 )
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, THRESHOLD_COUNT, FinalSum
-from padsum.learning.legacy.histograms import FINAL_COLUMN_WEIGHTS
+from padsum.legacy.model.histograms import FINAL_COLUMN_WEIGHTS
 
 _COUNT, _SQUARED_COUNT = THRESHOLD_COUNT, THRESHOLD_COUNT + 1
 

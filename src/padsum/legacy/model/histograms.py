@@ -8,9 +8,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.learning.evaluation import LabelResult
-from padsum.learning.job import JobSpec
-from padsum.learning.progress import JobProgress, RoundKind
+from padsum.legacy.model.evaluation import LabelResult
+from padsum.legacy.model.job import JobSpec
+from padsum.legacy.model.progress import JobProgress, RoundKind
 
 # An evaluation's row has +-1 per threshold (is the score below it?), then the count.
 _ROW_LENGTH: Final = 32

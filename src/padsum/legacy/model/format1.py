@@ -4,12 +4,12 @@ import math
 
 from msgspec.structs import replace
 
-from padsum.learning import encoding, rounds
-from padsum.learning.legacy.histograms import get_max_weight
-from padsum.learning.progress import JobProgress
-from padsum.learning.quantizer import Quantizer
+from padsum.legacy.model import encoding, rounds
+from padsum.legacy.model.histograms import get_max_weight
+from padsum.legacy.model.inputs import RoundSummary
+from padsum.legacy.model.progress import JobProgress
+from padsum.legacy.model.quantizer import Quantizer
 from padsum.masking.task import IntegerVector
-from padsum.protocol.model import RoundSummary
 
 
 def apply_round(

@@ -1,0 +1,174 @@
+"""How the sum of each kind of round changes a model. Any integers give finite values, with the same bits everywhere."""
+
+import math
+from collections.abc import Mapping
+from typing import Final, TypeAlias
+
+import numpy as np
+from msgspec.structs import replace
+
+from padsum.legacy.model import encoding, head, histograms, optimizers, step_gain
+from padsum.legacy.model.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, compute_label_results
+from padsum.legacy.model.inputs import (
+    CONTROL_RATE,
+    CONTROL_RETENTION,
+    PROBE_LIMIT,
+    FloatArray,
+    RoundSummary,
+    estimate_weight,
+)
+from padsum.legacy.model.optimizers import MAX_MAGNITUDE
+from padsum.legacy.model.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
+from padsum.legacy.model.quantizer import Quantizer, iterate_chunks
+from padsum.legacy.model.statistic import FinalEvaluation, FinalSum
+from padsum.masking.task import IntegerVector
+
+Arrays: TypeAlias = Mapping[str, FloatArray]
+RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
+
+MAX_STORED_EVALUATIONS: Final = 200
+_SIGNIFICANT_DEVIATIONS: Final = 2
+
+
+def apply_round(
+    base: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
+) -> RoundResult:
+    participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
+    norm_ratio = encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)
+    if norm_ratio > 1 or quantizer.has_wrong_check_symbols(total):
+        is_counted = base.format_version < 3
+        progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
+        return _reject_sum(progress, summary, norm_ratio), {}
+    if weight_limit == PROBE_LIMIT:
+        probed_lists = (*base.probed_lists, summary.participant_ids)[:MAX_PROBED_LIST_COUNT]
+        return replace(base.skip_round(summary, is_probe=True), probed_lists=probed_lists), {}
+    progress = base.record_round(summary)
+    match base.kind:
+        case "centering":
+            return apply_centering(base, progress, arrays, total, summary, quantizer.step)
+        case "training":
+            progress = replace(
+                progress,
+                clipped_fraction=encoding.read_clipped_fraction(base.job, quantizer, total, participant_count),
+                adaptive_step=encoding.choose_adaptive_step(base, quantizer, total, participant_count),
+            )
+            scale = optimizers.get_direction_scale(base, participant_count)
+            job, changed = base.job, {}
+            if (state := arrays.get(step_gain.STATE_NAME)) is not None:
+                scale *= step_gain.compute_gain(state, len(job.labels))
+                deviation = quantizer.get_sum_deviation(participant_count)
+                changed[step_gain.STATE_NAME] = step_gain.add_round(base, state, total, quantizer.step, deviation)
+            is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
+            values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
+            return progress, {**changed, **apply_training(base, arrays, values, quantizer.step, scale)}
+        case "evaluation":
+            return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
+        case "calibration" | "test":
+            return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
+
+
+def apply_centering(
+    base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
+) -> RoundResult:
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
+    weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
+    total_weight = progress.centering_weight + weight
+    feature_sum = values[:-1]
+    if base.format_version > 1:
+        # The James-Stein estimate: a sum that is mostly noise gives a center near 0.
+        squared_norm = math.fsum(value * value for value in feature_sum.tolist())
+        feature_sum *= max(1 - len(feature_sum) * deviation * deviation / max(squared_norm, 1e-30), 0.0)
+    parameters = arrays["parameters"].copy()
+    center = parameters[: len(feature_sum)]
+    center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
+    center[:] = np.clip(center_sum / total_weight, -1, 1)
+    if base.format_version > 3 and base.job.hospital_level == "off":
+        # The count divides every later step, and a repeated round has scaled it down.
+        total_weight /= estimate_weight(encoding.get_weight_limit(summary.encoding))
+    update_count = progress.centering_update_count + summary.participant_count
+    progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
+    if base.format_version > 2:
+        progress = replace(progress, centering_round_id=summary.round_id)
+    return progress, {"parameters": parameters}
+
+
+def apply_training(
+    base: JobProgress, arrays: Arrays, total: IntegerVector | FloatArray, step: float, scale: float
+) -> Arrays:
+    """Take one optimizer step in the direction `total * step * scale`."""
+    job, block = base.job, encoding.get_block(base)
+    changed = {name: arrays[name].copy() for name in ("parameters", *optimizers.get_state_names(job))}
+    trained = changed["parameters"][-encoding.get_trained_count(job) :][block]
+    for chunk in iterate_chunks(len(trained)):
+        direction = total[chunk].astype(np.float32)
+        direction *= np.float32(step)
+        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
+        if job.control_variates:
+            control = changed["control"][chunk]
+            next_control = control * np.float32(CONTROL_RETENTION) + direction * np.float32(CONTROL_RATE)
+            direction += control
+            np.clip(next_control, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=control)
+        direction *= np.float32(min(scale, 1e6))
+        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
+        state = {name: changed[name][block][chunk] for name in optimizers.STATE_NAMES[job.optimizer]}
+        parameters = trained[chunk]
+        parameters += optimizers.compute_step(base, direction, state)
+        np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
+    return changed
+
+
+def record_evaluation(
+    base: JobProgress, progress: JobProgress, total: IntegerVector, summary: RoundSummary, step: float
+) -> JobProgress:
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    votes = 0.0, 0.0
+    if base.has_votes:
+        votes = float(values[-1]) / VOTE_SIZE, deviation / VOTE_SIZE
+        values, deviation = values[:-1] / VOTED_VALUE_SCALE, deviation / VOTED_VALUE_SCALE
+    compute_results = compute_label_results if base.format_version > 2 else histograms.compute_label_results
+    results = compute_results(values, deviation)
+    evaluation = Evaluation(
+        summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results, *votes
+    )
+    return replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
+
+
+def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    data = values.astype("<f4").tobytes()
+    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation, base.format_version > 2)
+    if base.kind == "test" and base.final_evaluation is not None:
+        return replace(base.final_evaluation, test=final_sum)
+    if best := base.earlier_best_evaluation:
+        return FinalEvaluation(best.round_count, None, final_sum)
+    return FinalEvaluation(base.round_count, base.training_count, final_sum)
+
+
+def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
+    """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse."""
+    latest, highest = progress.evaluations[-1], progress.highest_evaluation
+    advantage = 0.0 if highest is None else latest.compute_advantage(highest)
+    # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
+    if highest is not None and abs(latest.vote_margin) > _SIGNIFICANT_DEVIATIONS * latest.vote_standard_error:
+        advantage = math.copysign(math.inf, latest.vote_margin)
+    if advantage is not None and advantage < -_SIGNIFICANT_DEVIATIONS:
+        return progress, {}
+    if latest.mean_auc is not None and advantage is not None:
+        highest = latest if advantage >= 0 else highest
+    elif not _is_latest_presumed_best(progress):
+        return progress, {}
+    progress = replace(progress, best_evaluation=latest, highest_evaluation=highest)
+    return progress, {"best_parameters": arrays["parameters"]}
+
+
+def _is_latest_presumed_best(progress: JobProgress) -> bool:
+    """An undefined evaluation is no evidence against a version, but neither overturns a rejection or a final result."""
+    is_previous_best = progress.evaluations[-2:-1] == (progress.best_evaluation,)
+    return progress.format_version > 4 and is_previous_best and progress.final_evaluation is None
+
+
+def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:
+    earlier = progress.rejected_sums or RejectedSums(0, 0, 0.0, ())
+    suspect_ids = tuple(sorted(set(earlier.suspect_ids) & set(summary.participant_ids))) or summary.participant_ids
+    return replace(progress, rejected_sums=RejectedSums(earlier.count + 1, summary.round_id, norm_ratio, suspect_ids))

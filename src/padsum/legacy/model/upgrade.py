@@ -1,0 +1,16 @@
+"""The view of an earlier model in the current format, for exports, reports and the status."""
+
+from typing import Any
+
+import msgspec
+
+from padsum.legacy.model.progress import JobProgress
+
+
+def upgrade_progress(progress: JobProgress) -> dict[str, Any]:
+    """Return the fields of a live JobProgress."""
+    fields: dict[str, Any] = msgspec.to_builtins(progress, builtin_types=(bytes,))
+    if progress.started_in_format1:
+        # Format 1 selected a best version at any noise level.
+        fields["highest_evaluation"] = fields["highest_evaluation"] or fields["best_evaluation"]
+    return fields | {"is_replay_only": True, "has_record_level_rounds": progress.started_in_format1}
