@@ -79,6 +79,17 @@ def test_onnx_backbone_of_another_opset(tmp_path, opset_version, domain):
     check_export(f"onnx:{tmp_path}/model.onnx")
 
 
+@pytest.mark.parametrize("flatten", [True, False])
+@pytest.mark.parametrize("element_type", [onnx.TensorProto.FLOAT16, onnx.TensorProto.DOUBLE])
+def test_onnx_backbone_with_another_output_type(tmp_path, element_type, flatten):
+    write_onnx_backbone(path := tmp_path / "model.onnx", flatten=flatten)
+    model = onnx.load(path)
+    model.graph.node.append(onnx.helper.make_node("Cast", ["features"], ["converted"], to=element_type))
+    model.graph.output[0].CopyFrom(onnx.helper.make_tensor_value_info("converted", element_type, None))
+    onnx.save(model, path)
+    check_export(f"onnx:{path}")
+
+
 def test_preprocessing_in_the_metadata_reproduces_that_of_predict():
     metadata = onnxruntime.InferenceSession(serialize_onnx_model(create_case("builtin")[0])).get_modelmeta()
     (code,) = re.findall(r"image\.convert.*reducing_gap=3\)", metadata.custom_metadata_map["preprocessing"])

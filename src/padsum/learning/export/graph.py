@@ -35,7 +35,7 @@ class GraphBuilder:
     def add_model(
         self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...], may_mix_rows: bool = False
     ) -> str:
-        """Apply a foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
+        """Apply a foreign model to `operand` (batch, *row_shape). Return its flattened first output as float32."""
         model = _remove_domain_alias(model)
         if any(not opset.domain and opset.version < self._opset_versions[""] for opset in model.opset_import):
             model = onnx.version_converter.convert_version(model, self._opset_versions[""])
@@ -46,7 +46,11 @@ class GraphBuilder:
         self._functions += model.functions
         weight_names = {tensor.name for tensor in model.graph.initializer}
         (model_input,) = (value for value in model.graph.input if value.name not in weight_names)
-        nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], [output])]
+        nodes = [
+            *model.graph.node,
+            helper.make_node("Flatten", [model.graph.output[0].name], [f"{output}_flat"]),
+            helper.make_node("Cast", [f"{output}_flat"], [output], to=onnx.TensorProto.FLOAT),
+        ]
         batch_size = model_input.type.tensor_type.shape.dim[0].dim_value
         if batch_size <= 0 and not may_mix_rows:
             self._initializers += model.graph.initializer

@@ -70,6 +70,10 @@ def _build_model(
         rows = builder.add_model(backbone_model, rows, image_shape, may_mix_rows=True)
         maps = builder.add_node("Reshape", rows, [0, job.feature_count, -1])
         rows = builder.add_node("Flatten", builder.add_node("GlobalAveragePool", maps))
+        if backbone_model.graph.output[0].type.tensor_type.elem_type == onnx.TensorProto.FLOAT16:
+            # An import rounds the mean of float16 values to float16.
+            rounded = builder.add_node("Cast", rows, to=onnx.TensorProto.FLOAT16)
+            rows = builder.add_node("Cast", rounded, to=onnx.TensorProto.FLOAT)
     elif isinstance(backbone, BuiltinBackbone):
         rows = _add_builtin_backbone(builder, backbone)
     elif backbone is not None:
