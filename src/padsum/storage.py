@@ -1,4 +1,8 @@
-"""Crash-safe file operations. Every write to a data directory goes through this module."""
+"""Crash-safe file operations. Every write to a data directory goes through this module.
+
+An I/O error never means "no data". `Path.exists`, `Path.is_dir` and `Path.glob` hide errors, and which ones depends on
+the Python version, so stored state is examined with `read_if_exists`, `path_exists` and `list_directory`.
+"""
 
 import ctypes
 import errno
@@ -9,6 +13,7 @@ import tempfile
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from fnmatch import fnmatchcase
 from pathlib import Path
 from types import ModuleType
 from typing import TypeVar
@@ -23,6 +28,51 @@ CHECKSUM_KEY = "checksum"
 
 FileWriter = Callable[[Path, bytes], None]
 ValueT = TypeVar("ValueT")
+
+
+class FileReadError(OSError):
+    """A read of `path` has failed, so its content is unknown. It may be intact."""
+
+    def __init__(self, path: Path, cause: OSError) -> None:
+        super().__init__(cause.errno, cause.strerror or str(cause))
+        self.path = path
+
+    def __str__(self) -> str:
+        return f"cannot read {self.path}: {self.strerror}"
+
+
+@contextmanager
+def _allow_absence(path: Path) -> Iterator[None]:
+    """Leave the block if `path` does not exist, and raise any other OSError as a FileReadError."""
+    try:
+        yield
+    except (FileNotFoundError, NotADirectoryError):
+        pass
+    except FileReadError:
+        raise
+    except OSError as error:
+        raise FileReadError(path, error) from error
+
+
+def read_if_exists(path: Path, read_file: Callable[[Path], bytes] | None = None) -> bytes | None:
+    """Return None only if the file system confirms that `path` does not exist."""
+    with _allow_absence(path):
+        return path.read_bytes() if read_file is None else read_file(path)
+    return None
+
+
+def path_exists(path: Path) -> bool:
+    with _allow_absence(path):
+        path.stat()
+        return True
+    return False
+
+
+def list_directory(directory: Path, name_pattern: str = "*") -> list[Path]:
+    """Return the sorted entries whose names match `name_pattern`. An absent `directory` has none."""
+    with _allow_absence(directory):
+        return sorted(path for path in directory.iterdir() if fnmatchcase(path.name, name_pattern))
+    return []
 
 
 def sync_directory(directory: Path) -> None:
@@ -145,23 +195,30 @@ def merge_directory(source: Path, target: Path) -> None:
         if error.errno != errno.EXDEV:
             raise
         # `target` is on another file system, such as an authority directory on a removable disk.
-        for path in filter(Path.is_file, source.rglob("*")):
-            create_directory((copy_path := target / path.relative_to(source)).parent)
-            write_durably(copy_path, path.read_bytes())
+        _copy_directory(source, target)
     shutil.rmtree(source)
+
+
+def _copy_directory(source: Path, target: Path) -> None:
+    create_directory(target)
+    for path in list_directory(source):
+        if path.is_dir():
+            _copy_directory(path, target / path.name)
+        else:
+            write_durably(target / path.name, path.read_bytes())
 
 
 def is_unused_directory(directory: Path) -> bool:
     """Return whether `directory` is absent, or empty but for lost+found and the remains of an interrupted write."""
     ignored_patterns = ("lost+found", f"{TEMPORARY_PREFIX}*{TEMPORARY_SUFFIX}")
-    return not directory.exists() or (
+    return not path_exists(directory) or (
         directory.is_dir() and all(any(map(path.match, ignored_patterns)) for path in directory.iterdir())
     )
 
 
 def remove_temporary_files(directory: Path) -> None:
     """Delete what `write_durably` left in `directory` during a crash. No write may be in progress."""
-    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+    for path in list_directory(directory, f".*{TEMPORARY_SUFFIX}"):
         path.unlink()
 
 

@@ -31,7 +31,7 @@ class MemoryLog(Log):
         ReplicaStore.__init__(self, DiskPath(process, "data/replica"), RoundLogFormat(), disk=REPLICA_DISK)
         self._owner_id, self.sent_blob_count = replica_id, 0
 
-    async def run_in_thread(self, function):
+    async def run_read(self, function):
         return function()
 
     def build_model(self, round_id):

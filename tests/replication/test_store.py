@@ -151,7 +151,7 @@ async def test_source_without_the_target_cannot_replace_entries(tmp_path):
 async def test_read_after_close_succeeds_so_that_it_cannot_abort_a_restart(tmp_path):
     async with RoundStore(tmp_path) as store:
         await append_entries(store, 3)
-    assert await store.run_in_thread((tmp_path / "log").is_dir)
+    assert await store.run_read((tmp_path / "log").is_dir)
 
 
 async def test_copy_overlaps_its_requests_and_completes_shortened_replies(tmp_path, monkeypatch):

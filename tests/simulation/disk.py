@@ -76,6 +76,12 @@ class DiskPath:
     def __str__(self):
         return self.text
 
+    def __eq__(self, other):
+        return isinstance(other, DiskPath) and (self.disk, self.text) == (other.disk, other.text)
+
+    def __hash__(self):
+        return hash(self.text)
+
     def __lt__(self, other):
         return self.text < other.text
 
@@ -93,6 +99,17 @@ class DiskPath:
 
     def exists(self):
         return self.text in self.disk.files or self.text in self.disk.directories
+
+    def is_dir(self):
+        return self.text in self.disk.directories
+
+    def stat(self):
+        if not self.exists():
+            raise FileNotFoundError(self.text)
+
+    def iterdir(self):
+        names = (path.text.removeprefix(f"{self.text}/").partition("/")[0] for path in self.glob("*"))
+        return [self / name for name in dict.fromkeys(names)]
 
     def read_bytes(self):
         if self.text not in self.disk.files:

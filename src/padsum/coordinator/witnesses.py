@@ -10,7 +10,7 @@ from padsum.coordinator.lineage import build_entry_summary, get_recovery
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, verify_entry
 from padsum.protocol.roster import Roster
-from padsum.replication.errors import DamagedLogError
+from padsum.replication.errors import DamagedLogError, StoreReadError
 from padsum.replication.machine.ordering import is_loss_accepted
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import EntrySummary
@@ -49,7 +49,7 @@ class Witnesses:
             entry = statement[1]
             try:
                 is_known = entry is None or await self._has_entry(entry)
-            except DamagedLogError:
+            except StoreReadError:
                 # The entry is compared once the segment is repaired.
                 continue
             if self._unchecked.get(hospital_id) is statement:
@@ -64,7 +64,7 @@ class Witnesses:
                 self._note_unknown(hospital_id, entry)
             self._answered_at[hospital_id] = statement[0]
         for hospital_id, entry in list(self._unknown.items()):
-            with contextlib.suppress(DamagedLogError):
+            with contextlib.suppress(StoreReadError):
                 if _is_accounted_for(self._store.head_state, entry) or await self._has_entry(entry):
                     self._unknown.pop(hospital_id, None)
         return self.get_unknown_entries()

@@ -216,8 +216,8 @@ async def _repair_segments(store: RoundStore, source: Source) -> None:
     for first_index in reversed(list_segments(store)):
         entry_count = min(store.segments.entry_count, end_index - first_index)
         try:
-            state = (await store.run_in_thread(partial(store.segments.read_state, first_index + entry_count - 1))).state
-            await store.run_in_thread(partial(store.segments.verify_segment, first_index, state.index, state.head_hash))
+            state = (await store.run_read(partial(store.segments.read_state, first_index + entry_count - 1))).state
+            await store.run_read(partial(store.segments.verify_segment, first_index, state.index, state.head_hash))
         except DamagedLogError:
             records = await fetch_records(source, first_index, entry_count)
             await store.run_write(partial(store.segments.rewrite_segment, records))

@@ -14,7 +14,7 @@ from padsum.config.nodes import NodeConfig
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError, check_format_version
 from padsum.protocol.log import Entry, LogState
-from padsum.replication.errors import BlobUnavailableError, DamagedLogError, FormatVersionError
+from padsum.replication.errors import BlobUnavailableError, DamagedLogError, DiskReadError, FormatVersionError
 from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
@@ -142,6 +142,8 @@ async def find_damage(store: RoundStore) -> None:
     for first_index in list_segments(store):
         async for _ in verify_segment(store, first_index):
             pass
+    if store.read_error is not None:
+        raise DiskReadError(store.read_error)
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:

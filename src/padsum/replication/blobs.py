@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from padsum.replication.disk import LOCAL_DISK, Disk
+from padsum.storage import list_directory, read_if_exists
 
 # A commit has fewer blobs than this, so it never waits for a sync of the whole file system.
 MIN_BULK_FILE_COUNT = 8
@@ -40,7 +41,7 @@ class BlobFiles:
                 self._disk.write_durably(path, data)
 
     def read_blob(self, digest: bytes) -> bytes | None:
-        """Return None if the blob is missing or corrupt."""
+        """Return None if the blob is missing or corrupt. Raise FileReadError if that is unknown."""
         data = self._read_verified(self.get_path(digest), digest)
         return self._read_verified(self.get_path(digest, is_transient=True), digest) if data is None else data
 
@@ -56,12 +57,12 @@ class BlobFiles:
 
     def delete_transient_blobs(self, kept_digests: Collection[bytes]) -> None:
         kept_names = {digest.hex() for digest in kept_digests}
-        for path in self._transient_directory.glob("*"):
+        for path in list_directory(self._transient_directory):
             if path.name not in kept_names:
                 path.unlink()
 
     def list_directories(self) -> list[Path]:
-        return list(self._kept_directory.glob("??"))
+        return list_directory(self._kept_directory, "??")
 
     def sync_directories(self) -> None:
         """Make the files durable whose writer has failed after their creation."""
@@ -70,8 +71,5 @@ class BlobFiles:
             self._disk.sync_directory(directory)
 
     def _read_verified(self, path: Path, digest: bytes, *, is_cached: bool = True) -> bytes | None:
-        try:
-            data = path.read_bytes() if is_cached else self._disk.read_uncached(path)
-        except OSError:
-            return None
-        return data if has_digest(data, digest) else None
+        data = read_if_exists(path, None if is_cached else self._disk.read_uncached)
+        return data if data is not None and has_digest(data, digest) else None

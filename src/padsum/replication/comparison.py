@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from padsum.replication.errors import DamagedLogError
+from padsum.replication.errors import StoreReadError
 from padsum.replication.machine.context import RETRY_INTERVAL_S
 from padsum.replication.messages import EntrySummary, Generation, Report
 from padsum.replication.records import LogPosition
@@ -62,7 +62,7 @@ class LogComparer:
             is_committed, reset_count = position.index <= store.state.index, self._reset_count
             try:
                 is_held = await store.has_entry(position.index, position.entry_hash)
-            except DamagedLogError:
+            except StoreReadError:
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             if reset_count == self._reset_count:

@@ -32,8 +32,16 @@ class DiskStalledError(ReplicationError, RemoteError):
     """A replica cannot answer because its disk hangs. It may still hold what was requested."""
 
 
-class DamagedLogError(ReplicationError):
-    """A log segment is missing, too short or corrupt."""
+class StoreReadError(ReplicationError):
+    """This replica cannot return stored data now."""
+
+
+class DiskReadError(StoreReadError, RemoteError):
+    """A read has failed with an I/O error. The replica may still hold what was requested."""
+
+
+class DamagedLogError(StoreReadError):
+    """A successful read has shown that a log segment is missing, too short or corrupt."""
 
     def __init__(self, first_index: int) -> None:
         super().__init__(f"the log segment with first_index={first_index} is damaged")

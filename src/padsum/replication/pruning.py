@@ -11,6 +11,7 @@ from padsum.replication.peers import PeerSet
 from padsum.replication.records import ChainedEntry, LogPosition
 from padsum.replication.store import READ_BATCH_COUNT, AnyStore
 from padsum.replication.transfer import fetch_pruned_index
+from padsum.storage import path_exists
 
 DELETE_BATCH_COUNT = 128
 # The digests of about this many entries are held in memory during a prune.
@@ -182,4 +183,4 @@ async def _is_replaced(store: AnyStore, chain: list[ChainedEntry], archive_entry
     ):
         return True
     paths = [store.blobs.get_path(digest) for entry in chain for digest in store.log_format.get_blob_digests(entry)]
-    return not await store.run_in_thread(lambda: any(path.exists() for path in paths))
+    return not await store.run_read(lambda: any(map(path_exists, paths)))

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from padsum.errors import PadsumError
-from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
+from padsum.replication.errors import DiskReadError, DiskWriteError, ReplicationError, StoreReadError
 from padsum.replication.messages import FetchSegment
 from padsum.replication.peers import PeerSet
 from padsum.replication.store import AnyStore
@@ -29,18 +29,19 @@ async def _read_segment_end(store: AnyStore, first_index: int) -> tuple[int, byt
     last_index = first_index + store.segments.entry_count - 1
     if last_index >= store.head_state.index:
         return store.head_state.index, store.head_state.head_hash
-    return last_index, await store.run_in_thread(lambda: store.segments.read_final_hash(first_index))
+    return last_index, await store.run_read(lambda: store.segments.read_final_hash(first_index))
 
 
 async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int]:
     """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
-    with contextlib.suppress(DamagedLogError):
+    with contextlib.suppress(StoreReadError):
         last_index, last_hash = await _read_segment_end(store, first_index)
-        await store.run_in_thread(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
+        await store.run_read(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
         async for entry in store.iterate_entries(first_index, last_index + 1):
             for digest in store.get_needed_digests(entry):
-                if (size_bytes := await store.verify_blob(entry, digest)) is not None:
-                    yield size_bytes
+                with contextlib.suppress(DiskReadError):
+                    if (size_bytes := await store.verify_blob(entry, digest)) is not None:
+                        yield size_bytes
 
 
 def list_segments(store: AnyStore) -> range:
@@ -51,7 +52,7 @@ def list_segments(store: AnyStore) -> range:
 async def scrub_files(store: AnyStore) -> None:
     """Verify all files in repeated passes."""
     with contextlib.suppress(ReplicationError):
-        for directory in await store.run_in_thread(store.blobs.list_directories):
+        for directory in await store.run_read(store.blobs.list_directories):
             async with store.lock:
                 await store.run_write(partial(remove_temporary_files, directory))
     while True:
@@ -66,11 +67,11 @@ async def scrub_files(store: AnyStore) -> None:
 
 
 async def repair_files(store: AnyStore, peers: PeerSet) -> None:
-    """Replace what readers and `scrub_files` have found damaged."""
+    """Replace what readers and `scrub_files` have found damaged or unreadable, with copies that hashes confirm."""
     while True:
         await asyncio.sleep(TICK_S)
         with contextlib.suppress(ReplicationError):
-            for first_index in sorted(store.damaged_segments, reverse=True):
+            for first_index in sorted(await _retry_failed_reads(store) | store.damaged_segments, reverse=True):
                 await _repair_segment(store, peers, first_index)
             for digest, entry in list(store.damaged_blobs.items()):
                 if not store.get_needed_digests(entry):
@@ -79,23 +80,32 @@ async def repair_files(store: AnyStore, peers: PeerSet) -> None:
                     async with store.lock:
                         await store.write_blob(entry, digest, data)
                     logger.warning("repaired blob %s from a peer", digest.hex())
-        if store.damaged_segments or store.damaged_blobs:
+        if store.damaged_segments or store.damaged_blobs or store.unreadable_files:
             await asyncio.sleep(4 * TICK_S)
+
+
+async def _retry_failed_reads(store: AnyStore) -> set[int]:
+    """Return the first index of each segment that stays unreadable."""
+    for path in list(store.unreadable_files):
+        with contextlib.suppress(DiskReadError):
+            await store.retry_read(path)
+    first_indexes = list_segments(store) if store.unreadable_files else ()
+    return {index for index in first_indexes if store.segments.get_path(index) in store.unreadable_files}
 
 
 async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> None:
     async with store.lock:
         # A reader that overlaps the replacement of an uncommitted entry can see damage where there is none.
-        with contextlib.suppress(DamagedLogError):
+        with contextlib.suppress(StoreReadError):
             if first_index <= store.head_state.index:
                 end = await _read_segment_end(store, first_index)
                 store.segment_end_hashes.update([end])
-                await store.run_in_thread(partial(store.segments.verify_segment, first_index, *end))
+                await store.run_read(partial(store.segments.verify_segment, first_index, *end))
             store.damaged_segments.discard(first_index)
             return
         own_data = b""
-        with contextlib.suppress(OSError):
-            own_data = await store.run_in_thread(store.segments.get_path(first_index).read_bytes)
+        with contextlib.suppress(DiskReadError):
+            own_data = await store.run_read(partial(store.segments.read_content, first_index))
         for peer in peers.get_live_peers():
             with contextlib.suppress(PadsumError):
                 data = await peer.call(FetchSegment(first_index), bytes)
@@ -106,7 +116,7 @@ async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> 
             logger.warning("corrected the log segment with first_index=%d by its checksums", first_index)
             return
         # The latest records are still in memory, and those that are not committed may be on no other disk.
-        with contextlib.suppress(DamagedLogError):
+        with contextlib.suppress(StoreReadError):
             records = await store.read_records(first_index, store.segments.entry_count)
             if records[-1].entry.entry_hash == store.segment_end_hashes.get(records[-1].entry.index):
                 await store.run_write(partial(store.segments.rewrite_segment, records))
@@ -115,9 +125,9 @@ async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> 
 async def _replace_segment(store: AnyStore, first_index: int, copy_sets: list[list[bytes]]) -> bool:
     """Store the first merge of one of `copy_sets` that leads to the segment's end. Return whether there is one."""
     for copies in copy_sets:
-        with contextlib.suppress(DamagedLogError):
+        with contextlib.suppress(StoreReadError):
             end = await _read_segment_end(store, first_index)
-            data = await store.run_in_thread(partial(store.segments.merge_copies, first_index, copies))
+            data = await store.run_read(partial(store.segments.merge_copies, first_index, copies))
             await store.run_write(partial(store.segments.replace_segment, first_index, *end, data))
             store.damaged_segments.discard(first_index)
             return True

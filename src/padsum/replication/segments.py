@@ -2,6 +2,7 @@
 
 A file is a sequence of frames: payload length and CRC-32 as big-endian 32-bit integers, then a MessagePack payload.
 The first payload is a SegmentHeader and the others are Records. All functions block.
+DamagedLogError follows only from successful reads. A failed one raises FileReadError, and never shortens the log.
 """
 
 import contextlib
@@ -27,7 +28,7 @@ from padsum.replication.records import (
     bind_entry_type,
     get_segment_name,
 )
-from padsum.storage import remove_temporary_files
+from padsum.storage import list_directory, read_if_exists, remove_temporary_files
 
 # Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
 FORMAT_VERSION = 3
@@ -81,13 +82,8 @@ def _get_payload(data: bytes, offset: int) -> memoryview | None:
 
 
 def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) -> list[memoryview]:
-    """Return the intact payloads of a file that starts with a Versioned one. An unreadable file has none."""
-    try:
-        payloads = split_frames(path.read_bytes() if read_file is None else read_file(path))
-    except PermissionError:
-        raise
-    except OSError:
-        return []
+    """Return the intact payloads of a file that starts with a Versioned one. An absent file has none."""
+    payloads = split_frames(read_if_exists(path, read_file) or b"")
     if payloads:
         version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
         if version not in (1, 2):
@@ -145,14 +141,17 @@ class SegmentFiles(Generic[EntryT, StateT]):
                 continue
         return LogSnapshot(self._log_format.initial_state), []
 
+    def read_content(self, first_index: int) -> bytes:
+        """Return the unverified bytes of a segment. An absent one has none."""
+        return read_if_exists(self.get_path(first_index)) or b""
+
     def read_remainder(self, index: int) -> bytes:
         """Return the bytes that follow the entry `index` in the segments."""
         start, parts = self.get_start(index + 1), []
         for first_index in self._list_segments():
             if first_index >= start:
-                with contextlib.suppress(OSError):
-                    offset = self._get_offset(index) if first_index == start else 0
-                    parts.append(self.get_path(first_index).read_bytes()[offset:])
+                offset = self._get_offset(index) if first_index == start else 0
+                parts.append(self.read_content(first_index)[offset:])
         return b"".join(parts)
 
     def read_records(self, first_index: int, count: int) -> list[LogRecord[EntryT]]:
@@ -229,10 +228,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         Return whether the log has grown. It gains no entry after its own last one, whose blobs it would lack.
         """
         first_index = self.get_start(index + 1)
-        try:
-            own_data = self._disk.read_uncached(path := self.get_path(first_index))
-        except OSError:
-            return False
+        own_data = read_if_exists(path := self.get_path(first_index), self._disk.read_uncached) or b""
         data = self.merge_copies(first_index, [own_data, peer_data])
         payloads = split_frames(data)
         while len(payloads) > index + 2 - first_index:
@@ -247,9 +243,12 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log."""
         payloads = split_frames(data)[: last_index + 2 - first_index]
         self._verify_payloads(first_index, payloads, last_hash)
-        self._end = None
+        end, self._end, size_bytes = self._end, None, _get_size(payloads)
         self._disk.create_directory(self.directory)
-        self._disk.write_durably(self.get_path(first_index), data[: _get_size(payloads)])
+        self._disk.write_durably(self.get_path(first_index), data[:size_bytes])
+        # The next append needs no read to find its offset.
+        if end is not None and end[0] >= last_index:
+            self._end = (last_index, size_bytes) if end[0] == last_index else end
 
     def rewrite_segment(self, records: Sequence[LogRecord[Any]]) -> None:
         """Replace one segment with `records`, which start at its first index. The previous segment must be intact."""
@@ -258,7 +257,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self.replace_segment(first.index, last.index, last.entry_hash, data)
 
     def _list_segments(self) -> list[int]:
-        return sorted(int(path.stem) for path in self.directory.glob("[0-9]" * 12 + ".log"))
+        return [int(path.stem) for path in list_directory(self.directory, "[0-9]" * 12 + ".log")]
 
     def _read_segment(self, first_index: int, count: int) -> list[memoryview]:
         """Return the header and the first `count` records."""

@@ -20,7 +20,7 @@ from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
 from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
-from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
+from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
 from padsum.replication.segments import (
     FORMAT_VERSION,
@@ -30,7 +30,7 @@ from padsum.replication.segments import (
     has_intact_frame,
     read_frames,
 )
-from padsum.storage import remove_temporary_files
+from padsum.storage import FileReadError, list_directory, path_exists, read_if_exists, remove_temporary_files
 from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
@@ -114,21 +114,24 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # More space would not clear `_write_error`.
         self.is_failing = False
         self._probe_delay_s, self._probe_due_at = 0.0, -math.inf
-        # By the function that a thread runs. Those without a deadline only read.
-        self._start_times: dict[object, float] = {}
+        # By the function that a thread runs.
+        self._read_start_times: dict[object, float] = {}
         self._write_deadlines: dict[object, float] = {}
         self.free_bytes = RESERVED_BYTES
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
+        # The files whose last read has failed, until the scrubber reads or replaces them. Their content is unknown.
+        self.unreadable_files: dict[Path, str] = {}
         # By index, the hashes at which the scrubber has found that damaged segments must end.
         self.segment_end_hashes: dict[int, bytes] = {}
         self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
         self._observer = observer
         # The uncommitted records and the latest committed ones, by index.
         self._records: dict[int, LogRecord[EntryT]] = {}
-        # The thread pool is not shared, so that no computation can delay a commit.
-        self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(4, "replica-store")
+        # Writes have their own threads, so that neither a computation nor a hung read can delay a commit.
+        self._write_executor: ThreadPoolExecutor | None = ThreadPoolExecutor(4, "replica-write")
+        self._read_executor: ThreadPoolExecutor | None = ThreadPoolExecutor(4, "replica-read")
 
     @property
     def state(self) -> StateT:
@@ -167,8 +170,13 @@ class ReplicaStore(Generic[EntryT, StateT]):
     @property
     def pending_read_s(self) -> float:
         """The age of the oldest read in progress, or 0."""
-        start_times = [time for function, time in self._start_times.items() if function not in self._write_deadlines]
-        return get_monotonic_time() - min(start_times) if start_times else 0.0
+        now = get_monotonic_time()
+        return now - min(self._read_start_times.values(), default=now)
+
+    @property
+    def read_error(self) -> str | None:
+        """Why a file cannot be read. Unlike `write_error`, this does not keep the replica from storing entries."""
+        return next(iter(self.unreadable_files.values()), None)
 
     @property
     def write_error(self) -> str | None:
@@ -220,12 +228,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
         await self.close()
 
     async def open(self) -> None:
-        """Load the end of the log. This needs no free disk space."""
+        """Load the end of the log. This needs no free disk space. After a DiskReadError no file has changed."""
         # The previous process may have ended between a write and its fsync, or after a failed fsync.
         with contextlib.suppress(DiskWriteError):
             await self.run_write(self.segments.sync_tail)
         await self._load_log()
-        await self.run_in_thread(lambda: remove_temporary_files(self.directory))
+        await self.run_read(lambda: remove_temporary_files(self.directory))
 
     async def restore_end(self, peer_data: bytes) -> None:
         """Extend the log past its damage, if a peer's copy of that segment can. The caller holds `lock`."""
@@ -235,15 +243,45 @@ class ReplicaStore(Generic[EntryT, StateT]):
             await self._load_log()
 
     async def close(self) -> None:
-        """Wait for running operations. Readers that are cancelled later use the event loop's default executor."""
-        executor, self._executor = self._executor, None
-        if executor is not None:
-            await asyncio.to_thread(executor.shutdown)
+        """Wait for running writes. Readers that are cancelled later use the event loop's default executor."""
+        write_executor, read_executor = self._write_executor, self._read_executor
+        self._write_executor = self._read_executor = None
+        if write_executor is not None and read_executor is not None:
+            read_executor.shutdown(wait=False)
+            await asyncio.to_thread(write_executor.shutdown)
 
-    async def run_in_thread(self, function: Callable[[], Result]) -> Result:
-        """Run `function` in a thread. Cancellation takes effect after it has returned, so writes never overlap."""
-        future = asyncio.get_running_loop().run_in_executor(self._executor, function)
-        self._start_times[function] = get_monotonic_time()
+    async def run_read(self, function: Callable[[], Result]) -> Result:
+        self._read_start_times[function] = get_monotonic_time()
+        try:
+            return await self._run_in_thread(self._read_executor, function)
+        except FileReadError as error:
+            self.record_read_error(error)
+            raise DiskReadError(str(error)) from error
+        finally:
+            self._read_start_times.pop(function, None)
+
+    def record_read_error(self, error: FileReadError) -> None:
+        if not self.unreadable_files:
+            logger.error("%s", error)
+        self.unreadable_files[error.path] = str(error)
+
+    async def run_write(self, function: Callable[[], None], size_bytes: int = 0) -> None:
+        self._write_deadlines[function] = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
+        try:
+            await self._run_in_thread(self._write_executor, function)
+        except OSError as error:
+            self.is_failing = error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+            if self._write_error is None:
+                logger.error("cannot write to %s: %s", self.directory, error)
+                self._schedule_probe()
+            self._write_error = f"cannot write to {self.directory}: {error}"
+            raise DiskWriteError(self._write_error) from error
+        finally:
+            self._write_deadlines.pop(function, None)
+
+    async def _run_in_thread(self, executor: ThreadPoolExecutor | None, function: Callable[[], Result]) -> Result:
+        """Cancellation takes effect after `function` has returned, so writes never overlap."""
+        future = asyncio.get_running_loop().run_in_executor(executor, function)
         try:
             return await asyncio.shield(future)
         except DamagedLogError as error:
@@ -255,32 +293,21 @@ class ReplicaStore(Generic[EntryT, StateT]):
                     await asyncio.wait([future])
             future.exception()
             raise
-        finally:
-            self._start_times.pop(function, None)
-
-    async def run_write(self, function: Callable[[], None], size_bytes: int = 0) -> None:
-        self._write_deadlines[function] = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
-        try:
-            await self.run_in_thread(function)
-        except OSError as error:
-            self.is_failing = error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-            if self._write_error is None:
-                logger.error("cannot write to %s: %s", self.directory, error)
-                self._schedule_probe()
-            self._write_error = f"cannot write to {self.directory}: {error}"
-            raise DiskWriteError(self._write_error) from error
-        finally:
-            self._write_deadlines.pop(function, None)
 
     async def probe_disk(self) -> None:
         """Refresh `free_bytes`, and clear `write_error` if a write succeeds again."""
-        with contextlib.suppress(DiskWriteError, OSError):
+
+        def measure_free_bytes() -> int | None:
+            return self._disk.get_free_bytes(self.directory) if path_exists(self.directory) else None
+
+        with contextlib.suppress(DiskReadError, DiskWriteError, OSError):
             is_due = self._write_error is not None and get_monotonic_time() >= self._probe_due_at
-            if is_due or not self.directory.exists():
+            if is_due or (free_bytes := await self.run_read(measure_free_bytes)) is None:
                 await self._write_file(self.directory / "probe", bytes(self._disk.probe_bytes))
                 await self.run_write((self.directory / "probe").unlink)
                 self._write_error, self.is_failing = None, False
-            self.free_bytes = await self.run_in_thread(lambda: self._disk.get_free_bytes(self.directory))
+                free_bytes = await self.run_read(lambda: self._disk.get_free_bytes(self.directory))
+            self.free_bytes = free_bytes
         if get_monotonic_time() > self._refused_at + REFUSAL_TIMEOUT_S:
             self._refused_bytes = 0
 
@@ -353,7 +380,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         """Forget the entries from the first damaged segment on, and archive their bytes. The caller holds `lock`."""
         index = min(self.damaged_segments, default=self.head_state.index + 1) - 1
         if index < self.head_state.index:
-            await self._archive_bytes(await self.run_in_thread(lambda: self.segments.read_remainder(index)))
+            await self._archive_bytes(await self.run_read(lambda: self.segments.read_remainder(index)))
             logger.warning("another log replaces the damaged one after index=%d, which stays in replaced/", index)
             await self._forget_entries(index)
 
@@ -375,10 +402,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         """Return each end of a log that `truncate_log` has archived."""
 
         def read_files() -> list[list[LogRecord[EntryT]]]:
-            paths = sorted((self.directory / REPLACED_DIRECTORY_NAME).glob("*.log"))
+            paths = list_directory(self.directory / REPLACED_DIRECTORY_NAME, "*.log")
             return [list(map(self.segments.decode_record, read_frames(path)[1:])) for path in paths]
 
-        return await self.run_in_thread(read_files)
+        return await self.run_read(read_files)
 
     async def list_replaced_digests(self) -> set[bytes]:
         return {digest for records in await self.read_replaced_records() for digest in self.list_blob_digests(records)}
@@ -390,15 +417,26 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return None not in sizes
 
     async def verify_blob(self, entry: EntryT, digest: bytes) -> int | None:
-        """Return the size of an intact blob."""
-        size_bytes = await self.run_in_thread(partial(self.blobs.verify_blob, entry, digest))
-        if (
-            size_bytes is None
-            and self.get_needed_digests(entry)
-            and await self.has_entry(entry.index, entry.entry_hash)
-        ):
-            self.damaged_blobs[digest] = entry
+        """Return the size of an intact blob. After a DiskReadError, too, the scrubber fetches a peer's copy."""
+        try:
+            size_bytes = await self.run_read(partial(self.blobs.verify_blob, entry, digest))
+        except DiskReadError:
+            await self._request_repair(entry, digest)
+            raise
+        if size_bytes is None:
+            await self._request_repair(entry, digest)
         return size_bytes
+
+    async def _request_repair(self, entry: EntryT, digest: bytes) -> None:
+        if self.get_needed_digests(entry) and await self.has_entry(entry.index, entry.entry_hash):
+            self.damaged_blobs[digest] = entry
+
+    async def retry_read(self, path: Path) -> None:
+        """Remove `path` from `unreadable_files` if it is readable or absent now. Otherwise raise DiskReadError."""
+        await self.run_read(
+            lambda: list_directory(path) if path.is_dir() else read_if_exists(path, self._disk.read_uncached)
+        )
+        self.unreadable_files.pop(path, None)
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
         await self._write_blobs([(entry, digest, data)], lambda: None)
@@ -421,10 +459,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         recent = [self._records[index] for index in indexes if index in self._records]
         if len(recent) == len(indexes):
             return recent
-        return (
-            await self.run_in_thread(lambda: self.segments.read_records(indexes[0], len(indexes) - len(recent)))
-            + recent
-        )
+        return await self.run_read(lambda: self.segments.read_records(indexes[0], len(indexes) - len(recent))) + recent
 
     async def iterate_entries(self, first_index: int, end_index: int) -> AsyncIterator[EntryT]:
         """Yield the entries from `first_index` up to, and not including, `end_index`."""
@@ -438,7 +473,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return index == 0 or any(record.entry.entry_hash == entry_hash for record in await self.read_records(index, 1))
 
     async def read_blob(self, digest: bytes) -> bytes | None:
-        data = await self.run_in_thread(lambda: self.blobs.read_blob(digest))
+        data = await self.run_read(lambda: self.blobs.read_blob(digest))
         self.recent_blob_sizes.append(len(data or b""))
         return data
 
@@ -472,14 +507,14 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def _load_log(self) -> None:
         segments = self.segments
-        payloads = await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME))
+        payloads = await self.run_read(lambda: read_frames(self.directory / COMMIT_FILE_NAME))
         commits = [msgspec.msgpack.decode(payload, type=CommitMarker).position for payload in payloads]
         segments.known_hashes = {position.entry_hash for position in commits}
-        snapshot, records = await self.run_in_thread(segments.load_tail)
+        snapshot, records = await self.run_read(segments.load_tail)
         index = snapshot.state.index
-        earlier = await self.run_in_thread(lambda: segments.read_records(index, min(index, 1)))
-        data = await self.run_in_thread(lambda: segments.read_remainder(index + len(records)))
-        has_cut_entries = bool(data) and await self.run_in_thread(lambda: has_intact_frame(data))
+        earlier = await self.run_read(lambda: segments.read_records(index, min(index, 1)))
+        data = await self.run_read(lambda: segments.read_remainder(index + len(records)))
+        has_cut_entries = bool(data) and await self.run_read(lambda: has_intact_frame(data))
         # Readers see all of this change at once.
         self._unreadable_data, self.has_cut_entries = data, has_cut_entries
         committed, self.snapshots = self.snapshots[0].position, self._apply_records(snapshot, records)
@@ -501,7 +536,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def _load_progress(self) -> None:
         """The progress of a prune counts only for the log in which it was made. Up to 0.3.0 it has no `checkpoint`."""
-        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / "progress")):
+        if payloads := await self.run_read(lambda: read_frames(self.directory / "progress")):
             self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
         checkpoint = self.progress.checkpoint
         with contextlib.suppress(DamagedLogError):
@@ -512,7 +547,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def _read_snapshot(self, index: int) -> LogSnapshot[StateT]:
         if index < self.state.index:
-            return await self.run_in_thread(lambda: self.segments.read_state(index))
+            return await self.run_read(lambda: self.segments.read_state(index))
         return self.get_snapshot(index)
 
     async def _write_records(

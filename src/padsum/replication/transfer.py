@@ -21,6 +21,7 @@ from padsum.replication.messages import (
 )
 from padsum.replication.records import LogPosition, LogRecord, bind_entry_type
 from padsum.replication.store import AnyStore
+from padsum.storage import FileReadError
 
 # Together they hold about 32 MiB, which fills a link of 1 Gbit/s up to a round trip of 200 ms.
 PREFETCHED_BATCH_COUNT = 4
@@ -39,10 +40,9 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
         if (data := await store.read_blob(request.digest)) is None:
             raise BlobUnavailableError(f"this coordinator has no intact copy of blob {request.digest.hex()}")
         return data
-    try:
-        return await store.run_in_thread(store.segments.get_path(request.first_index).read_bytes)
-    except OSError as error:
-        raise DamagedLogError(request.first_index) from error
+    if not (data := await store.run_read(lambda: store.segments.read_content(request.first_index))):
+        raise DamagedLogError(request.first_index)
+    return data
 
 
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
@@ -53,20 +53,29 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
         omitted_digests = [digest for record in records for digest in store.get_needed_digests(record.entry)]
         return RecordBatch(records, {}, omitted_digests, pruned_index)
     needed_digests = [store.get_needed_digests(record.entry) for record in records]
+    read_errors: list[FileReadError] = []
+
+    def read_blob(digest: bytes) -> bytes | None:
+        """The receiver asks each replica for a missing blob with FetchBlob, whose reply distinguishes a read error."""
+        try:
+            return store.blobs.read_blob(digest)
+        except FileReadError as error:
+            read_errors.append(error)
+            return None
 
     def read_blobs() -> list[dict[bytes, bytes | None]]:
         """Return the blobs of each record, up to the one that takes their size past BATCH_BLOB_BYTES."""
         record_blobs: list[dict[bytes, bytes | None]] = []
         size_bytes = 0
         for digests in needed_digests:
-            record_blobs.append({digest: store.blobs.read_blob(digest) for digest in digests})
+            record_blobs.append({digest: read_blob(digest) for digest in digests})
             size_bytes += sum(len(data or b"") for data in record_blobs[-1].values())
             if size_bytes >= BATCH_BLOB_BYTES:
                 break
         return record_blobs
 
     batch = RecordBatch[Any]([], {}, [], pruned_index)
-    for record, blobs in zip(records, await store.run_in_thread(read_blobs), strict=False):
+    for record, blobs in zip(records, await store.run_read(read_blobs), strict=False):
         batch.records.append(record)
         for digest, data in blobs.items():
             if data is not None:
@@ -75,6 +84,8 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
             elif store.get_needed_digests(record.entry):
                 store.damaged_blobs[digest] = record.entry
                 batch.missing_digests.append(digest)
+    for error in read_errors:
+        store.record_read_error(error)
     return batch
 
 

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
+from padsum.replication.errors import DiskReadError
 from padsum.replication.records import LogPosition, LogRecord
 from padsum.replication.store import AnyStore
 
@@ -14,15 +15,28 @@ async def find_incomplete_index(store: AnyStore, commit_index: int, find_blob: B
     """Return the first entry after `commit_index` with a lost blob. The caller holds `store.lock`.
 
     A blob that `find_blob` supplies is repaired. Transient ones are ignored, since their loss costs no saved work.
+    An unreadable blob is not known to be lost, so DiskReadError is raised unless `find_blob` supplies it.
     """
     first_index = max(commit_index, store.state.index) + 1
     async for entry in store.iterate_entries(first_index, store.head_state.index + 1):
         for digest in () if store.log_format.is_transient(entry) else store.log_format.get_blob_digests(entry):
-            if await store.run_in_thread(partial(store.blobs.verify_blob, entry, digest)) is None:
-                if (data := await find_blob(digest)) is None:
-                    return int(entry.index)
-                await store.write_blob(entry, digest, data)
+            if not await _ensure_blob(store, entry, digest, find_blob):
+                return int(entry.index)
     return None
+
+
+async def _ensure_blob(store: AnyStore, entry: object, digest: bytes, find_blob: BlobFinder) -> bool:
+    """Return whether `store` holds the blob, if necessary after a repair."""
+    try:
+        if await store.run_read(partial(store.blobs.verify_blob, entry, digest)) is not None:
+            return True
+        data = await find_blob(digest)
+    except DiskReadError:
+        if (data := await find_blob(digest)) is None:
+            raise
+    if data is not None:
+        await store.write_blob(entry, digest, data)
+    return data is not None
 
 
 async def find_reinstatable_records(store: AnyStore, witnessed: LogPosition, work_index: int) -> list[LogRecord[Any]]:
