@@ -1,0 +1,74 @@
+import itertools
+from collections import Counter
+
+import numpy as np
+import pytest
+from scipy.optimize import linprog
+from scipy.stats import chisquare
+
+from padsum.datasets.dataset import Examples
+from padsum.learning.feature_statistic import values
+from padsum.learning.feature_statistic.values import compute_statistic_values, draw_pairs
+from padsum.learning.local_work import compute_row_weights
+from padsum.learning.privacy.noise import NoiseSource
+
+
+def compute_values(examples, column_count):
+    return compute_statistic_values(examples, compute_row_weights(examples)[0], column_count, NoiseSource(bytes(32)))
+
+
+def list_pair_sets(groups, max_count):
+    """Return the distribution that the proof assumes, as a Counter of sets of pairs."""
+    members = [np.flatnonzero(np.array(groups) == group).tolist() for group in set(groups)]
+    counts = Counter()
+    for orders in itertools.product(*map(itertools.permutations, members)):
+        pairs = [frozenset(pair) for order in orders for pair in zip(order[::2], order[1::2], strict=False)]
+        counts.update(map(frozenset, itertools.combinations(pairs, min(max_count, len(pairs)))))
+    return counts
+
+
+@pytest.mark.parametrize("max_count", [1, 2, 9])
+def test_pairs_are_uniform_whatever_the_image_counts_and_missing_labels(monkeypatch, max_count):
+    monkeypatch.setattr(values, "MAX_PAIR_COUNT", max_count)
+    patients = np.array([0, 0, 0, 0, 0, 1, 2, 2, 3, 4, 5, 6], np.int32)
+    labels = np.array([0, -1, 0, 0, -1, -1, 0, 0, 1, 1, 1, 1], np.int8)[:, None]
+    examples, source = Examples(np.zeros((12, 2), "f"), labels, patients), NoiseSource(bytes(32))
+    counts = Counter(frozenset(map(frozenset, patients[draw_pairs(examples, source)].tolist())) for _ in range(1000))
+    assert counts.keys() == list_pair_sets([0, 0, 0, 1, 1, 1, 1], max_count).keys()
+    expected = np.array([list_pair_sets([0, 0, 0, 1, 1, 1, 1], max_count)[key] for key in counts])
+    assert chisquare(list(counts.values()), 1000 * expected / expected.sum()).pvalue > 0.001
+
+
+@pytest.mark.parametrize("max_count", [1, 2, 9])
+@pytest.mark.parametrize("groups", [[0], [0, 0], [1, 1, 0, 0, 0], [1, 1, 1, 0, 0, 0, 0], [1, 1, 1, 1, 0]])
+def test_a_coupling_exists_in_which_a_patient_changes_one_pair(groups, max_count):
+    before, after = list_pair_sets(groups, max_count), list_pair_sets([*groups, 0], max_count)
+    edges = [(old, new) for old in before for new in after if len(old - new) <= 1 and len(new - old) <= 1]
+    rows = [[edge[side] == key for edge in edges] for side, counts in enumerate((before, after)) for key in counts]
+    marginals = [count / counts.total() for counts in (before, after) for count in counts.values()]
+    assert linprog(np.zeros(len(edges)), A_eq=rows, b_eq=marginals).success
+
+
+@pytest.mark.parametrize(("feature_count", "column_count"), [(2, 2), (2, 1), (3, 2), (5, 5)])
+def test_a_patient_moves_the_values_by_at_most_one(monkeypatch, feature_count, column_count):
+    generator, changes = np.random.default_rng(feature_count), []
+    for _ in range(600):
+        image_counts = generator.integers(1, 4, generator.choice([5, 300], p=[0.9, 0.1]))
+        patients = np.repeat(np.arange(len(image_counts), dtype=np.int32), image_counts)
+        features = generator.normal(generator.choice([0, 3]), size=(len(patients), feature_count)).astype("f")
+        features[-1] *= generator.choice([1, 1, 1, 1e30, 1e-30, 0, np.inf, np.nan])
+        examples = Examples(features, generator.integers(-1, 2, (len(patients), 3), np.int8), patients)
+        results = []
+        # The last patient replaces a whole pair, which is the worst case of the coupling.
+        for rows, pair in ((slice(-image_counts[-1]), [0, 1]), (slice(None), [2, -1])):
+            monkeypatch.setattr(values, "draw_pairs", lambda *_, pair=pair: np.array([pair]))
+            results.append(compute_values(examples.select_rows(rows), column_count))
+        changes.append(np.linalg.norm(results[0] - results[1]))
+    assert 0.95 < np.max(changes) <= 1 + 1e-6
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+def test_a_site_without_a_pair_has_no_moment(row_count):
+    result = compute_values(Examples(np.ones((row_count, 4), "f"), np.ones((row_count, 2), np.int8)), 3)
+    assert result.shape == (17,)
+    assert not result[5:].any()
