@@ -42,15 +42,15 @@ quantizer. Equal inputs give equal bytes. Any other input gives independent nois
 
 **Cost.** One SHA-256 pass over each update. This was not run with real snapshots, since CRIU 3.17 does not start on the test machine's kernel.
 
-**What remains** is a run whose inputs change within that interval: it loses one key server's reply and skips those links, or it gets a newer model or update first.
-Its upload then differs, with some of the same pads. That upload reaches someone who captures the dead connection, or a leader that asks for it while the round is open.
+**What remained** in 0.4.0 was a run whose inputs changed within that interval: it lost one key server's reply and skipped those links, or it got a newer model or update first.
+Its upload then differed, with some of the same pads. [Fixing the upload before the draw](../decisions/fixed-uploads.md) closes that.
 A resumed process also has the privacy ledger of its snapshot.
 
 An attempt declined the round whenever a key server did not reply. In 16 simulated federations with cut key servers, it lost 41 of 857 rounds instead of 38 of 842. It was
 not kept: it ends the tested rule that a failed server costs only its links, and the newer model or update would remain. Closing both would take one more call to a key server
 in every round, after the vector and the skips are fixed. With devices, that would take [tokens](reconnecting-site.md), which proved unsafe.
 
-**Tests.** `tests/learning/test_upload_noise.py`, and `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload`, whose case with a lost reply is an expected failure.
+**Tests.** `tests/learning/test_upload_noise.py`, and `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload`.
 
 ## Swap
 

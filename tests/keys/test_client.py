@@ -40,6 +40,22 @@ async def test_both_ends_get_equal_bytes_once_across_shards(network):
         assert await fetch(recipient, 5, pad) is None
 
 
+async def test_each_link_gives_a_sender_one_pad_per_plan(network):
+    """A second client stands for a process that was resumed from a snapshot before the plan."""
+
+    async def draw_for_plan(sender_id, peer_ids, plan_hash):
+        client = network.create_client(sender_id)
+        pads = await client.draw_pads(1, peer_ids, SIZE, 30, 20, plan_hash)
+        await client.void_round(1, {})
+        await client.get_stock(peer_ids, 30)
+        return sorted(pads)
+
+    assert await draw_for_plan(5, [0, 11], b"first") == [0, 11]
+    assert await draw_for_plan(5, [0, 2, 11], b"first") == [2]
+    assert await draw_for_plan(0, [5], b"first") == [5]
+    assert await draw_for_plan(5, [0, 11], b"second") == [0, 11]
+
+
 async def test_only_the_recipient_gets_the_copy_and_only_for_its_round_and_size(network):
     sender, recipient = network.create_client(0), network.create_client(1)
     pad = (await draw(sender, [1]))[1]

@@ -54,9 +54,9 @@ def run_round(plan, groups, updates, keys, alter_manifest):
     for key, round_ in enumerate(rounds):
         pads = {
             peer_id: create_pad((key, peer_id))
-            for peer_id in round_.request_pads(plan.layout.skips.get(key, ())).peer_ids
+            for peer_id in round_.request_pads(updates[key], plan.layout.skips.get(key, ())).peer_ids
         }
-        record_messages(key, round_.mask_update(updates[key], pads, round_.select_skips(pads), None))
+        record_messages(key, round_.mask_update(pads, None))
     manifests = [upload.manifest for _, upload in transcript]
     close = Close(1, Entry(1, b"", 1, 0, 0.0, RoundClosed(1, plan.plan_hash, PARTICIPANT_IDS, b"")), groups)
     for key in plan.layout.holder_ids:

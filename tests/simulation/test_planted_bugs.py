@@ -96,6 +96,12 @@ def invent_missing_pads(handle_pads, self, request, pads):
     handle_pads(self, request, invented | pads)
 
 
+def skip_missing_pads(mask_update, self, pads, model):
+    peer_ids = self._scheme.get_recipient_ids(self._hospital_id, ())
+    self.request_pads(self._unmasked.vector, tuple(key for key in peer_ids if key not in pads))
+    return mask_update(self, pads, model)
+
+
 BUGS = {
     "pads_zeroed_before_masking": Bug("P1", (), {"masking.coder.RoundCoder.mask_update": zero_pads}),
     "update_kept_after_masking": Bug("P1", (), {"protocol.hospital.updates.Updates.take_update": keep_update}),
@@ -152,7 +158,12 @@ BUGS = {
     "skips_beyond_the_limit": Bug(
         "P7",
         ("key_outage", "key_server_restart"),
-        {"masking.striped.StripedScheme._check_skips": lambda check, self, key, ids: check(self, key, tuple(ids)[1:])},
+        {
+            "masking.striped.StripedScheme._check_skips": lambda check, self, key, ids: check(
+                self, key, tuple(ids)[1:]
+            ),
+            f"{ROUND}.mask_update": skip_missing_pads,
+        },
     ),
     "new_leader_never_ends_an_inherited_round": Bug(
         "progress",

@@ -53,7 +53,12 @@ class BatchApi:
     async def _draw_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
         message = self._read_request(hospital_id, body, _decode_draw)
         options = DrawOptions(message.round_id, message.min_lifetime_s, message.void_after_s)
-        delivery = await self._service.draw_keys(hospital_id, message.peer_ids, message.size_bytes, options)
+        service, peer_ids = self._service, message.peer_ids
+        if message.plan_hash:
+            peer_ids = service.plan_draws.claim_links(
+                hospital_id, message.plan_hash, peer_ids, message.void_after_s, service.links.clock()
+            )
+        delivery = await service.draw_keys(hospital_id, peer_ids, message.size_bytes, options)
         return b"".join([delivery.material, encode_delivery_header(delivery.header), trailer])
 
     async def _fetch_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:

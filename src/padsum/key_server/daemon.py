@@ -69,6 +69,7 @@ async def run_key_server(
                     observer.record(KeyTotals(*service.links.get_totals()))
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     service.copies.void_overdue(service.links.clock())
+                    service.plan_draws.remove_expired(service.links.clock())
             except asyncio.CancelledError:
                 await service.drain.wait_until_unused(service.links.clock)
                 # No write may outlast the directory lock.

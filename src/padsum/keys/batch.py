@@ -64,12 +64,18 @@ class BatchSource:
         self._failure_test_task: asyncio.Task[None] | None = None
 
     async def draw_pads(
-        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+        self,
+        round_id: int,
+        peer_ids: Sequence[int],
+        size_bytes: int,
+        min_lifetime_s: float,
+        void_after_s: float,
+        plan_hash: bytes,
     ) -> dict[int, Pad]:
         if round_id not in self._drawn_round_ids:
             self._drawn_round_ids.append(round_id)
         healthy_ids = [peer_id for peer_id in peer_ids if peer_id not in self._retest_times]
-        pads = await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s)
+        pads = await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash)
         failed_ids = [peer_id for peer_id in healthy_ids if peer_id not in pads and peer_id not in self._retest_times]
         self._record_results("draw", pads, failed_ids)
         return pads
@@ -147,7 +153,7 @@ class BatchSource:
     async def _test_failed_links(self) -> None:
         while self._failures.peer_ids:
             if self.endpoint.is_reachable and (peer_ids := self._failures.list_due_tests(get_monotonic_time())):
-                pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, MIN_KEY_BYTES, 0.0, 0.0)
+                pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, MIN_KEY_BYTES, 0.0, 0.0, b"")
                 for pad in pads.values():
                     pad.destroy()
                 self._failures.record_passed_tests(pads)
@@ -155,7 +161,7 @@ class BatchSource:
 
     async def _retest_links(self, peer_ids: list[int]) -> None:
         for _ in range(2):
-            pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, RETEST_KEY_BYTES, 0.0, 0.0)
+            pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, RETEST_KEY_BYTES, 0.0, 0.0, b"")
             for pad in pads.values():
                 pad.destroy()
             peer_ids = list(pads)
@@ -164,7 +170,13 @@ class BatchSource:
             self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer_id)
 
     async def _draw_batches(
-        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+        self,
+        round_id: int,
+        peer_ids: Sequence[int],
+        size_bytes: int,
+        min_lifetime_s: float,
+        void_after_s: float,
+        plan_hash: bytes,
     ) -> dict[int, Pad]:
         pads: dict[int, Pad] = {}
         deadline = get_monotonic_time() + DRAW_TIMEOUT_FRACTION * void_after_s
@@ -176,6 +188,7 @@ class BatchSource:
                 size_bytes=max(size_bytes, MIN_KEY_BYTES),
                 min_lifetime_s=float(min_lifetime_s),
                 void_after_s=float(void_after_s),
+                plan_hash=plan_hash,
             )
             pads |= await self._request_pads("draw", request, size_bytes, deadline - get_monotonic_time()) or {}
         return pads

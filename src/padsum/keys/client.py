@@ -156,11 +156,20 @@ class KeyClient:
         ]
 
     async def draw_pads(
-        self, round_id: int, peer_ids: Iterable[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+        self,
+        round_id: int,
+        peer_ids: Iterable[int],
+        size_bytes: int,
+        min_lifetime_s: float,
+        void_after_s: float,
+        plan_hash: bytes = b"",
     ) -> dict[int, Pad]:
-        """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`."""
+        """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`.
+
+        A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that.
+        """
         requests = [
-            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s)
+            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash)
             for source, group in self._group_peers(peer_ids).items()
         ]
         return self._merge_pads(await _gather_results(requests))

@@ -39,7 +39,13 @@ class KeySource(Protocol):
     def endpoint(self) -> Endpoint: ...
 
     async def draw_pads(
-        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+        self,
+        round_id: int,
+        peer_ids: Sequence[int],
+        size_bytes: int,
+        min_lifetime_s: float,
+        void_after_s: float,
+        plan_hash: bytes,
     ) -> dict[int, Pad]: ...
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]: ...

@@ -113,7 +113,13 @@ class StandardSource:
         return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 
     async def draw_pads(
-        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+        self,
+        round_id: int,
+        peer_ids: Sequence[int],
+        size_bytes: int,
+        min_lifetime_s: float,
+        void_after_s: float,
+        plan_hash: bytes,
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
         self._recent_draws.append((now, max(MAC_KEY_BYTES + size_bytes, MIN_BIAS_TEST_BYTES)))

@@ -55,6 +55,8 @@ class DrawRequest(BatchRequest, frozen=True, kw_only=True):
     size_bytes: KeySize
     min_lifetime_s: Seconds
     void_after_s: Seconds
+    # Empty for a test draw, which masks nothing and may be repeated.
+    plan_hash: Annotated[bytes, Meta(max_length=32)] = b""
 
 
 class FetchRequest(BatchRequest, frozen=True, kw_only=True):

@@ -46,9 +46,12 @@ def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
     hospital.handle_message(0, ModelSnapshot(model.serialize()))
     hospital.handle_message(0, replace(hospital.acceptance, version=version, active_round_ids=(round_id,)))
     script.finish_draw()
+    undisturbed = SlowDrawScript()
+    undisturbed.run_until(lambda: undisturbed.draw)
+    undisturbed.finish_draw()
     assert hospital.acceptance.version == version
-    assert len(script.get_in_transit(0, Upload)) == (not is_replaced)
-    assert len(script.get_in_transit(0, Decline)) == is_replaced
+    [upload] = script.get_in_transit(0, Upload)
+    assert [upload] == undisturbed.get_in_transit(0, Upload)
 
 
 class NoisyEncoder(Encoder):
@@ -73,18 +76,7 @@ class NoisyScript(SlowDrawScript):
         )
 
 
-@pytest.mark.parametrize(
-    "lost_pad_count",
-    [
-        0,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                reason="a lost reply is an input after the snapshot", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lost_pad_count", [0, 1])
 def test_run_from_a_snapshot_after_the_draw_sends_no_other_upload(lost_pad_count):
     """Two equal scripts stand for the two runs. The second one may lose the reply of one key server."""
     payloads = set()
@@ -96,6 +88,17 @@ def test_run_from_a_snapshot_after_the_draw_sends_no_other_upload(lost_pad_count
         script.finish_draw()
         payloads |= {bytes(upload.payload) for upload in script.get_in_transit(0, Upload)}
     assert len(payloads) == 1
+
+
+def test_plan_is_refused_with_other_skips_than_it_commits_to():
+    """Two runs from one snapshot could otherwise draw on disjoint links."""
+    script = NoisyScript()
+    script.run_until(lambda: script.get_in_transit(0, Open))
+    [message] = script.get_in_transit(0, Open)
+    assert message.plan.layout.skip_limit and message.assignment.skipped_ids != (6,)
+    script.hospitals[0].handle_message(0, replace(message, assignment=replace(message.assignment, skipped_ids=(6,))))
+    script._poll_hospital(0)
+    assert script.draw is None and "skips" in script.get_in_transit(0, Decline)[0].reason
 
 
 def test_resent_upload_keeps_its_job_and_the_expiry_of_its_pads():

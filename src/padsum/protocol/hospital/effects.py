@@ -62,6 +62,7 @@ class DrawPads:
     size_bytes: int
     min_lifetime_s: float
     requested_at: float
+    plan_hash: bytes
 
 
 @dataclass(frozen=True)

@@ -29,7 +29,6 @@ from padsum.protocol.hospital.effects import (
     InstallRoster,
     Persist,
     RecordEvent,
-    RecordUpdate,
     ReportStock,
     Send,
     VoidPads,
@@ -94,10 +93,11 @@ class HospitalIdentity:
 
 @dataclass
 class _ActiveRound:
-    """`claims_update` holds until the pads arrive. `sent_messages` are those that a reconnection may have lost."""
+    """`model` is the plan's. `sent_messages` are those that a reconnection may have lost."""
 
     content: HospitalRound
-    claims_update: bool = False
+    model: Model
+    masking_event: UpdateMasked | None = None
     sent_messages: list[Send] = field(default_factory=list)
 
 
@@ -187,10 +187,7 @@ class Hospital:
             return
         try:
             if isinstance(request, DrawPads):
-                if not round_.claims_update:
-                    raise ProtocolError("a snapshot has replaced the plan's model")
-                round_.claims_update = False
-                self._add_round_effects(round_, self._upload_update(round_.content, pads))
+                self._add_round_effects(round_, self._upload_update(round_, pads))
             else:
                 self._add_round_effects(round_, round_.content.handle_fetched_pads(request, pads))
                 self._effects += round_.content.compute_response()
@@ -313,9 +310,6 @@ class Hospital:
         if (model := self._versions.model) is not None:
             is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
             self._updates.handle_model(model, is_descendant, acceptance.closed_round_count)
-            # Otherwise the participants of one plan could each compute on a model of the leader's choice.
-            for round_ in self._rounds.values():
-                round_.claims_update &= is_descendant
 
     def _handle_publish(self, step: Publish) -> None:
         body = step.entry.body
@@ -340,11 +334,11 @@ class Hospital:
         if self._get_abstention() == "left":
             raise ProtocolError("this hospital has left the federation")
         check_plan(plan, identity.policy, self.roster, model)
-        verify_boot_nonce(plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof)
+        verify_boot_nonce(
+            plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof, assignment.skipped_ids
+        )
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
-        is_contributor = identity.hospital_id in plan.layout.contributor_ids
-        request = round_.request_pads(assignment.skipped_ids) if is_contributor else None
-        self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_), plan.round_id
+        self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_, model), plan.round_id
         self._recent_plans.append(plan)
         self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
         # A leader opens a round only after the uploads of the previous one.
@@ -362,25 +356,27 @@ class Hospital:
             prime=round_.prime,
         )
         self._effects.append(RecordEvent(event))
-        if request is not None:
+        if identity.hospital_id in layout.contributor_ids:
             self._has_offered_update = False
-            is_ready = self._rounds[plan.round_id].claims_update = self._has_unclaimed_update(model, self._clock())
-            if is_ready:
-                self._updates.record_claim(model, plan.round_id, self._clock())
-            self._effects.append(request if is_ready else Send(Decline(plan.round_id, "no update is ready", True)))
+            try:
+                self._effects.append(self._claim_update(self._rounds[plan.round_id], assignment.skipped_ids))
+            except PadsumError as error:
+                self._effects.append(Send(Decline(plan.round_id, truncate_text(error), is_holding=True)))
 
-    def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> list[Effect]:
-        """Earlier rounds may have been saved since the plan was accepted."""
-        model = self._versions.model
-        if model is None or model.task != round_.plan.task.widen() or not self._has_update(model, self._clock()):
-            raise ProtocolError("no update is ready for the plan's model")
+    def _claim_update(self, round_: _ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
+        plan = round_.content.plan
+        if not self._has_update(round_.model, self._clock()):
+            raise ProtocolError("no update is ready")
+        self._updates.record_claim(round_.model, plan.round_id, self._clock())
+        update, vector = self._updates.take_update(round_.model, plan)
+        round_.masking_event = UpdateMasked(plan.round_id, update.update_id, update.base_round_id, skipped_ids)
+        return round_.content.request_pads(vector, skipped_ids)
+
+    def _upload_update(self, round_: _ActiveRound, pads: Mapping[int, Pad]) -> list[Effect]:
         if abstention := self._get_abstention():
             raise ProtocolError(f"this hospital sends no update: {abstention}")
-        skipped_ids = round_.select_skips(pads)
-        update, vector = self._updates.take_update(model, round_.plan)
-        upload_effects = round_.mask_update(vector, pads, skipped_ids, model)
-        event = UpdateMasked(round_.round_id, update.update_id, update.base_round_id, skipped_ids)
-        return [RecordUpdate(round_.round_id, vector), RecordEvent(event), *upload_effects]
+        assert round_.masking_event is not None
+        return [RecordEvent(round_.masking_event), *round_.content.mask_update(pads, round_.model)]
 
     def _add_round_effects(self, round_: _ActiveRound, effects: list[Effect]) -> None:
         sends = (effect for effect in effects if isinstance(effect, Send))
@@ -418,20 +414,21 @@ class Hospital:
         self._updates.record_outcome(self._rounds, included_round_id)
         self._ended_round_id, self._drawn_round_id = ended_round_id, max(self._drawn_round_id, ended_round_id)
 
-    def _has_unclaimed_update(self, model: Model, now: float) -> bool:
-        is_claimed = any(item.claims_update for item in self._rounds.values())
-        return self._has_update(model, now) and not is_claimed and not self._get_abstention()
-
     def _has_update(self, model: Model, now: float) -> bool:
         """After a suspension, `model` may have been replaced by a version that the hospital has not read yet."""
+        # A failed draw costs its update's budget, so a hung key server must not get several.
+        if self._get_abstention() or any(round_.content.is_drawing for round_ in self._rounds.values()):
+            return False
         lag_s = now - self._backlog.get_arrival_time(now)
-        return self._updates.is_ready(model, now) and lag_s <= self._updates.max_staleness_s
+        return (
+            self._updates.is_ready(model, now) and lag_s <= self._updates.max_staleness_s and not self._get_abstention()
+        )
 
     def _can_offer_update(self, model: Model, now: float) -> bool:
         """The leader must not plan with the buffered key of an earlier session."""
         if self._identity.buffers_key and not (self.session.is_accepted and self._has_reported_stock):
             return False
-        return self._has_unclaimed_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
+        return self._has_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
 
     def _start_training(self, now: float) -> None:
         model = self._versions.model

@@ -2,11 +2,10 @@
 
 import math
 from collections.abc import Callable, Collection, Mapping
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from padsum.events import ListConfirmed, MessageRefused, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
 from padsum.masking.coder import RoundCoder, Segmented
-from padsum.masking.errors import SchemeError
 from padsum.masking.field import compute_magnitude
 from padsum.masking.id_sets import pack_ids
 from padsum.masking.layout import build_scheme, get_pad_bytes, get_responder_ids
@@ -15,7 +14,7 @@ from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_list, verify_confirmations
-from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, RecordEvent, Send, VoidPads
+from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, RecordEvent, RecordUpdate, Send, VoidPads
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
@@ -65,6 +64,12 @@ def _zero_symbols(arrays: Segmented) -> None:
         symbols.fill(0)
 
 
+class _UploadContent(NamedTuple):
+    vector: IntegerVector
+    skipped_ids: tuple[int, ...]
+    recipient_ids: tuple[int, ...]
+
+
 class HospitalRound:
     """`clock` is read again after the arithmetic, so that a pause cannot carry a result past a pad's expiry."""
 
@@ -83,6 +88,7 @@ class HospitalRound:
         self._coder = RoundCoder(self._scheme, plan.checksum_context)
         self._pad_format = get_pad_format(self._scheme.segments)
         self._pad_bytes = get_pad_bytes(self._scheme)
+        self._unmasked: _UploadContent | None = None
         self._drawn_pads: list[Pad] = []
         self._retained: Segmented | None = None
         # By the sender of an authentic manifest.
@@ -97,31 +103,28 @@ class HospitalRound:
         self._signer_ids: tuple[int, ...] | None = None
         self._response: Send | None = None
 
-    def request_pads(self, skipped_ids: tuple[int, ...]) -> DrawPads:
-        peer_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
-        return DrawPads(self.round_id, peer_ids, self._pad_bytes, self.plan.timeout_s, self._clock())
+    @property
+    def is_drawing(self) -> bool:
+        return self._unmasked is not None
 
-    def select_skips(self, pads: Mapping[int, Pad]) -> tuple[int, ...]:
-        """Return the links that gave no pad, planned or not. Raise if the scheme cannot do without them."""
-        skipped_ids = tuple(
-            peer_id for peer_id in self._scheme.get_recipient_ids(self._hospital_id, ()) if peer_id not in pads
-        )
-        try:
-            self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
-        except SchemeError:
-            raise ProtocolError(f"too many links have no key: peer_ids={sorted(skipped_ids)}") from None
-        # In a graph, all edges of a hospital may be drawn by its peers.
-        if skipped_ids and not pads:
-            raise ProtocolError("no link has key")
-        return skipped_ids
-
-    def mask_update(
-        self, vector: IntegerVector, pads: Mapping[int, Pad], skipped_ids: tuple[int, ...], model: Model
-    ) -> list[Effect]:
-        """Consume `pads` and return the upload for the job of `model`."""
+    def request_pads(self, vector: IntegerVector, skipped_ids: tuple[int, ...]) -> DrawPads:
+        """Fix the upload's content before any pad exists, so that a copy of this process cannot mask other values."""
         if vector.shape != (self.plan.task.length,) or compute_magnitude(vector) > self.plan.task.bound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
-        recipient_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        plan, peer_ids = self.plan, self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        # In a graph, all edges of a hospital may be drawn by its peers.
+        if skipped_ids and not peer_ids:
+            raise ProtocolError("the plan skips every link")
+        self._unmasked = _UploadContent(vector, skipped_ids, peer_ids)
+        return DrawPads(self.round_id, peer_ids, self._pad_bytes, plan.timeout_s, self._clock(), plan.plan_hash)
+
+    def mask_update(self, pads: Mapping[int, Pad], model: Model) -> list[Effect]:
+        """Consume `pads` and return the upload for the job of `model`. A failure also consumes the update."""
+        if self._unmasked is None:
+            raise ProtocolError(f"round_id={self.round_id} has no update to mask")
+        (vector, skipped_ids, recipient_ids), self._unmasked = self._unmasked, None
+        if missing_ids := set(recipient_ids) - pads.keys():
+            raise ProtocolError(f"the links to peer_ids={sorted(missing_ids)} have no key")
         ordered_pads = [pads[peer_id] for peer_id in recipient_ids]
         key_ids = tuple(pad.key_id for pad in ordered_pads)
         pad_symbols = consume_pads(ordered_pads, self._pad_format, self._clock())
@@ -137,6 +140,7 @@ class HospitalRound:
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
         return [
+            RecordUpdate(self.round_id, vector),
             RecordEvent(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)),
             Send(upload, expires_at=_get_expiry_time(ordered_pads), model=model),
         ]
