@@ -4,6 +4,7 @@ An entry is on disk at a majority before it is committed. A replica that has res
 writes, but at most a minority of the replicas has lost writes at one time.
 """
 
+import math
 from collections.abc import Collection, Sequence
 
 from msgspec import Struct
@@ -82,14 +83,15 @@ def list_known_entries(reports: Sequence[Report]) -> list[EntrySummary]:
 def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence) -> int:
     """Return a number above `max_number`, and above those that only absent or lost disks know.
 
-    It depends on the time alone, so a recovery exceeds even a forgotten one. Only if the known entries contradict
-    the clock does it count from `max_number`.
+    It depends on the time alone, so a recovery exceeds even a forgotten one. If the known entries contradict the
+    clock, either may be wrong, so it is the higher of that and a count from `max_number`.
     """
     times = [entry.wall_time for entry in list_known_entries(reports) if entry.wall_time]
     age_s = evidence.wall_time - max(times, default=evidence.wall_time)
     bound = max_number + int(MAX_IDS_PER_S * max(age_s, 0.0))
     number = RECOVERY_JUMP + int(MAX_IDS_PER_S * max(evidence.wall_time - evidence.start_time, 0.0))
-    return number if age_s >= 0 and number > bound else bound + RECOVERY_JUMP
+    is_consistent = age_s >= 0 and number > bound and not evidence.wall_time < evidence.start_time < math.inf
+    return number if is_consistent else max(number, bound + RECOVERY_JUMP)
 
 
 def list_responsive(reports: Sequence[Report]) -> list[Report]:
