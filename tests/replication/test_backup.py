@@ -1,9 +1,12 @@
 import asyncio
 import errno
+import itertools
 import json
 import os
 import shutil
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -16,14 +19,23 @@ from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.requests import GetRounds, QueryRemainingLog
 from padsum.coordinator.retention import complete_prunes
 from padsum.coordinator.round_log import RoundStore
-from padsum.operations.backup import apply_retention, create_backup, get_default_retention
+from padsum.errors import PadsumError
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
+from padsum.operations.backup import (
+    apply_retention,
+    create_backup,
+    find_first_kept_round,
+    get_default_retention,
+    require_complete_backup,
+)
 from padsum.operations.backup_files import BackupError, BackupLog, write_manifest
 from padsum.operations.client import OperatorClient
 from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
-from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, TermStarted
+from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, RoundSaved, TermStarted
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
@@ -31,9 +43,11 @@ from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.transfer import copy_log
 from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import append_entries, invert_bytes
+from tests.support.aggregates import build_aggregate
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.planting import plant_wrappers
-from tests.support.replicas import close_round
+from tests.support.read_errors import fail_reads
+from tests.support.replicas import HOSPITAL_IDS, close_round, commit_and_store
 from tests.support.waiting import wait_until_async
 
 
@@ -466,21 +480,98 @@ async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_pa
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-omits-checkpoints-before-a-prune.md"
-)
-async def test_restore_keeps_the_last_intact_model_from_before_a_prune(cluster, tmp_path):
+async def save_model_rounds(cluster, round_count):
+    """Start a job, and save rounds whose checkpoints are real models. Return their RoundSaved bodies."""
+    leader_id, leadership = await cluster.find_leader()
+    model, bodies = create_model(JobSpec(parameter_count=1000)), []
+    await leadership.commit(JobChanged("running", model.digest, True), [model.serialize()])
+    for _ in range(round_count):
+        round_id = (await close_round(cluster.replicas[leader_id], leadership)).body.round_id
+        aggregate = build_aggregate(total := np.zeros(model.task.length, np.int32), round_id, HOSPITAL_IDS)
+        body = RoundSaved(round_id, HOSPITAL_IDS, 1, compute_digest(aggregate), b"", True)
+        model = model.apply_aggregate(total, body.summary)
+        bodies.append(replace(body, model_digest=model.digest))
+        await commit_and_store(leadership, bodies[-1], [aggregate, model.serialize()])
+    return bodies
+
+
+async def test_restore_names_the_last_intact_model_from_before_a_prune(cluster, tmp_path):
     operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
-    await cluster.save_rounds(2, has_checkpoint=True)
-    body = cluster.saved_entries[-1].body
+    *_, earlier, last = await save_model_rounds(cluster, 4)
     await create_backup(operator, backup_directory)
-    await prune_rounds(operator, body.round_id)
+    await prune_rounds(operator, last.round_id)
     await create_backup(operator, backup_directory)
-    for digest in (body.model_digest, body.aggregate_digest):
+    for digest in (last.model_digest, last.aggregate_digest):
         next(backup_directory.glob(f"blobs/*/{digest.hex()}")).unlink()
 
-    with pytest.raises(BackupError, match="returns to the last model that remains"):
+    with pytest.raises(BackupError, match=f"`padsum export {backup_directory} --round {earlier.round_id}`"):
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+
+    stored = await Archive(BackupLog(backup_directory), backup_directory).get_model(earlier.round_id)
+    assert compute_digest(stored.model) == earlier.model_digest
+
+
+async def test_last_model_that_a_prune_could_not_archive_is_backed_up_restored_and_archived(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.wait_until_healthy()
+    [final], [kept] = await save_model_rounds(cluster, 1), await save_model_rounds(cluster, 1)
+    await cluster.wait_until_healthy()
+    await cluster.stop(holder_id := ((await cluster.find_leader())[0] + 1) % 3)
+    for key, digest in itertools.product(cluster.replicas, (final.model_digest, final.aggregate_digest)):
+        cluster.get_blob_path(key, digest).unlink()
+    await prune_rounds(operator, kept.round_id)
+    with pytest.raises(BackupError, match=f"coordinator {holder_id} may still have"):
+        require_complete_backup(await create_backup(operator, backup_directory))
+    cluster.start(holder_id)
+    await cluster.wait_until_healthy()
+
+    assert (await create_backup(operator, backup_directory)).lost_file_count == 0
+
+    model = (await Archive(BackupLog(backup_directory), backup_directory).get_model(job_number=1)).model
+    assert compute_digest(model) == final.model_digest
+    await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+    assert next(tmp_path.glob(f"restored/replica/blobs/*/{final.model_digest.hex()}")).read_bytes() == model
+    leader = cluster.replicas[(await cluster.find_leader())[0]]
+    task = asyncio.create_task(complete_prunes(leader, Archive(leader, tmp_path)))
+    await wait_until_async(lambda: all(cluster.get_blob_path(key, final.model_digest).exists() for key in range(3)))
+    task.cancel()
+
+
+@pytest.mark.parametrize("pattern", ["backup/log/*", "backup/log/*01.log", "backup/blobs/*/*"])
+async def test_read_error_in_a_backup_fails_the_command_and_changes_nothing(cluster, tmp_path, pattern):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(8)
+    await create_backup(operator, backup_directory)
+    expected_files, config = read_tree(backup_directory), replace(cluster.configs[0], data_directory=tmp_path / "data")
+
+    with fail_reads(pattern):
+        for command in (create_backup(operator, backup_directory), restore_backup(config, backup_directory)):
+            with pytest.raises(PadsumError, match=f"cannot read {backup_directory}.*Input/output error"):
+                await command
+
+    assert read_tree(backup_directory) == expected_files
+
+
+@pytest.mark.parametrize(
+    ("ages_h", "expected_round_id"),
+    [
+        ([9, 8, 5, 4], 3),
+        ([9, 8, 7], 3),
+        ([], 0),
+        ([2, 14, 14, 13, 13, 13, 1], 1),
+        ([9, 7, 17, 16, 3], 3),
+        ([9, 20, 7, 3], 4),
+        ([9, -9000, 8, 7, 3], 5),
+        ([9, -9000, -9001], 2),
+        ([9, -3, 8], 2),
+    ],
+)
+async def test_retention_of_six_hours_keeps_each_round_that_may_be_recent(ages_h, expected_round_id):
+    async def iterate_rounds():
+        for round_id, age_h in enumerate(ages_h, 1):
+            yield SimpleNamespace(wall_time=-3600 * age_h, body=RoundSaved(round_id, (1,), 1, b"", b"", True))
+
+    assert await find_first_kept_round(iterate_rounds(), 0, 6 * 3600) == expected_round_id
 
 
 @pytest.mark.parametrize("segment_index", [1, -1])

@@ -8,7 +8,8 @@ from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import DiskReadError
 from padsum.replication.unconfirmed import find_incomplete_index
 from tests.replication.test_store import append_entries, build_record
-from tests.support.read_errors import fail_reads, read_tree
+from tests.support.interruptions import read_tree
+from tests.support.read_errors import fail_reads
 
 pytestmark = pytest.mark.usefixtures("short_segments")
 MODEL = b"model"

@@ -23,7 +23,3 @@ def fail_reads(*patterns):
 
     with mock.patch.multiple(Path, open=open_checked, iterdir=lambda path: list_path(check_path(path))):
         yield failed_paths
-
-
-def read_tree(directory):
-    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}

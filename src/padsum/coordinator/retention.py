@@ -15,6 +15,8 @@ from padsum.replication.errors import BlobUnavailableError
 from padsum.transport.rpc import NotLeaderError
 
 COMPLETION_INTERVAL_S = 5.0
+# Each attempt may replay a job's last aggregates, and those of a lost model never succeed.
+ARCHIVE_RETRY_INTERVAL_S = 300.0
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +45,29 @@ async def plan_prune(replica: RoundReplica, before_round_id: int) -> AggregatesP
 
 
 async def complete_prunes(replica: RoundReplica, archive: Archive) -> None:
-    """As the leader, commit a prune for which a replica's full disk has already been freed."""
+    """As the leader, do what earlier prunes have had to omit."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_commit_released_prunes(replica, archive))
+        tasks.create_task(_archive_omitted_models(replica, archive))
+
+
+async def _archive_omitted_models(replica: RoundReplica, archive: Archive) -> None:
+    """Replicas neither copy nor repair blobs from before a prune, so such a model may be on one disk until then."""
+    while True:
+        leadership = await replica.wait_for_leadership()
+        try:
+            for job in await archive.list_jobs() if replica.state.pruned_index else ():
+                if not job.archived_digest and job.version_index < replica.state.pruned_index:
+                    with contextlib.suppress(BlobUnavailableError):
+                        model = await archive.rebuild_last_model(job)
+                        await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
+        except PadsumError as error:
+            logger.warning("cannot archive the last models of earlier jobs yet: %s", error)
+        await asyncio.sleep(ARCHIVE_RETRY_INTERVAL_S)
+
+
+async def _commit_released_prunes(replica: RoundReplica, archive: Archive) -> None:
+    """Commit a prune for which a replica's full disk has already been freed."""
     while True:
         await replica.wait_for_leadership()
         if replica.state.pruned_index < (index := replica.released_index) <= replica.state.index:
@@ -77,7 +101,7 @@ async def _commit_prune(replica: RoundReplica, archive: Archive, prune: Aggregat
 
 
 async def _select_archived_model(archive: Archive, job: JobInfo) -> bytes | None:
-    """If the last model is unavailable, return the last one that this prune would delete. Later prunes try again."""
+    """If the last model is unavailable, return the last one that this prune would delete."""
     try:
         return await archive.rebuild_last_model(job)
     except BlobUnavailableError as error:

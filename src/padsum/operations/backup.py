@@ -1,8 +1,10 @@
 """Copies the log and its blobs from the running coordinators, and applies the retention setting."""
 
+import asyncio
+import math
 import time
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import AsyncIterable, Collection
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -11,7 +13,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
-from padsum.coordinator.log_reader import bisect_saved_rounds, iterate_entries_backwards
+from padsum.coordinator.log_reader import iterate_entries, iterate_entries_backwards
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
 from padsum.formatting import format_ids
@@ -22,13 +24,14 @@ from padsum.operations.backup_files import (
     BackupManifest,
     describe_damage,
     find_damage,
+    find_missing_final_blobs,
     list_lost_blobs,
     read_manifest,
     write_manifest,
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
-from padsum.protocol.log import JobArchived, JobChanged, LogRecovered, RosterChanged, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.messages import FetchBlob
@@ -82,6 +85,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 lost_entries = list_lost_blobs(store)
                 if damage := describe_damage(store, output_directory, len(lost_entries)):
                     raise BackupError(damage)
+                lost_digests = lost_entries.keys() | await _copy_final_blobs(client, store)
                 await store.run_write(store.blobs.sync_directories)
                 incomplete_counts = await _count_incomplete_entries(store)
                 incomplete_counts.update({item.index: type(item.body) for item in lost_entries.values()}.values())
@@ -90,8 +94,8 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     format_version=FORMAT_VERSION,
                     missing_round_count=incomplete_counts[RoundSaved],
                     missing_model_count=incomplete_counts[JobChanged] + incomplete_counts[JobArchived],
-                    lost_file_count=len(lost_entries),
-                    possible_holder_ids=await _list_possible_holders(client, lost_entries.keys()),
+                    lost_file_count=len(lost_digests),
+                    possible_holder_ids=await _list_possible_holders(client, lost_digests),
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
@@ -103,21 +107,50 @@ def get_default_retention(config: OperatorConfig) -> float | None:
     return None if is_read_only(read_certificate(config.credentials.certificate_path)) else config.retention_days
 
 
+def require_complete_backup(manifest: BackupManifest) -> None:
+    """Raise unless each coordinator has answered that it lacks the files which the backup lacks."""
+    if holder_ids := manifest.possible_holder_ids:
+        raise BackupError(
+            f"the backup is written, but nothing was pruned: it lacks {manifest.lost_file_count} files that "
+            f"{format_ids('coordinator', holder_ids)} may still have; start it or its replacement, and repeat this"
+        )
+
+
 async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int:
     """Prune the rounds older than `retention_days` that the backup holds. Call it right after `create_backup`.
 
     Return the ID of the oldest round that the coordinators keep, or 0 if they keep all.
     """
-    backup, oldest_wall_time = BackupLog(backup_directory, config), time.time() - retention_days * SECONDS_PER_DAY
-    if holder_ids := backup.state.possible_holder_ids:
-        raise BackupError(
-            f"the backup is written, but nothing was pruned: it lacks {backup.state.lost_file_count} files that "
-            f"{format_ids('coordinator', holder_ids)} may still have; start it or its replacement, and repeat this"
-        )
-    oldest = await bisect_saved_rounds(backup, lambda entry, _: entry.wall_time >= oldest_wall_time)
+    backup = BackupLog(backup_directory, config)
+    require_complete_backup(backup.state)
+    state = (await asyncio.to_thread(backup.segments.read_state, backup.state.index)).state
+    entries = iterate_entries(backup, max(state.pruned_index, 1), state.index)
+    round_id = await find_first_kept_round(entries, time.time(), retention_days * SECONDS_PER_DAY)
     async with OperatorClient(config, needs_leader=False) as client:
         await _require_same_log(client, backup_directory, backup.state)
-        return await prune_aggregates(client, backup.state.round_id if oldest is None else oldest[1].round_id)
+        return await prune_aggregates(client, round_id)
+
+
+async def find_first_kept_round(entries: AsyncIterable[Entry], now: float, retention_s: float) -> int:
+    """Return the first saved round that is not known to be older than `retention_s`, or else the last one, or 0.
+
+    The times come from the leaders' clocks, so they need not rise. Whatever follows a recent entry is recent too, and
+    an entry that is dated before an earlier one proves nothing. Neither does one that is dated over a day ahead of
+    `now`, which would otherwise prevent all pruning until that date.
+    """
+    first_kept_id = last_round_id = 0
+    latest_time = -math.inf
+    async for entry in entries:
+        if isinstance(entry.body, RoundSaved):
+            last_round_id = entry.body.round_id
+            first_kept_id = first_kept_id or last_round_id
+        if latest_time <= entry.wall_time <= now + SECONDS_PER_DAY:
+            latest_time = entry.wall_time
+            if latest_time < now - retention_s:
+                first_kept_id = 0
+            elif first_kept_id:
+                break
+    return first_kept_id or last_round_id
 
 
 async def _drop_replaced_end(client: OperatorClient, directory: Path, manifest: BackupManifest) -> BackupManifest:
@@ -162,6 +195,18 @@ async def _list_possible_holders(client: OperatorClient, digests: Collection[byt
                 holder_ids.append(coordinator_id)
                 break
     return tuple(holder_ids)
+
+
+async def _copy_final_blobs(client: OperatorClient, store: RoundStore) -> set[bytes]:
+    """Complete the last models that a prune could not archive. Return the blobs that no coordinator has supplied."""
+    backup = BackupLog(store.directory)
+    backup.state = backup.state.replace_end(store.head_state)
+    if missing_blobs := await find_missing_final_blobs(backup, store):
+        sources = [RemoteReplica(client.coordinators[key]) for key in await client.get_replica_statuses()]
+        for digest in list(missing_blobs):
+            if (data := await fetch_blob(sources, digest)) is not None:
+                await store.write_blob(missing_blobs.pop(digest), digest, data)
+    return set(missing_blobs)
 
 
 async def _count_incomplete_entries(store: RoundStore) -> Counter[type]:

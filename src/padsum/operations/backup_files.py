@@ -11,6 +11,7 @@ from typing import Self
 import msgspec
 
 from padsum.config.nodes import NodeConfig
+from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError, check_format_version
 from padsum.protocol.log import Entry, LogState
@@ -46,7 +47,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     saved_round_count: int = 0
     missing_round_count: int = 0
     missing_model_count: int = 0
-    # The result of `list_lost_blobs` has this size.
+    # The blobs of `list_lost_blobs` and `find_missing_final_blobs`.
     lost_file_count: int = 0
     # These coordinators did not answer when asked for those files, and may still have one.
     possible_holder_ids: tuple[int, ...] = ()
@@ -144,6 +145,21 @@ async def find_damage(store: RoundStore) -> None:
             pass
     if store.read_error is not None:
         raise DiskReadError(store.read_error)
+
+
+async def find_missing_final_blobs(backup: BackupLog, store: RoundStore) -> dict[bytes, Entry]:
+    """Return the blobs that `store` lacks of each last model that a prune has passed without archiving it.
+
+    Replicas do not delete those, so a coordinator may still export that model. `backup` has the log of `store`.
+    """
+    missing_blobs = {}
+    for job in await JobIndex(backup, backup.directory).list_jobs() if store.pruned_index else ():
+        if not job.archived_digest and job.version_index < store.pruned_index:
+            async for entry in store.iterate_entries(job.checkpoint_index, job.version_index + 1):
+                for digest in () if store.log_format.is_transient(entry) else store.log_format.get_blob_digests(entry):
+                    if await store.verify_blob(entry, digest) is None:
+                        missing_blobs[digest] = entry
+    return missing_blobs
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:

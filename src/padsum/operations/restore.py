@@ -12,13 +12,20 @@ from padsum.coordinator.models import find_recoverable_model
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
 from padsum.formatting import format_wall_time
-from padsum.learning.model import load_model
-from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, describe_damage, find_damage
+from padsum.learning.model import GlobalModel, load_model
+from padsum.operations.backup_files import (
+    BackupError,
+    BackupLog,
+    BackupManifest,
+    describe_damage,
+    find_damage,
+    find_missing_final_blobs,
+)
 from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundSaved
 from padsum.replication.blobs import has_digest
 from padsum.replication.records import LogPosition
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
-from padsum.storage import lock_directory, merge_directory
+from padsum.storage import list_directory, lock_directory, merge_directory
 
 STAGING_DIRECTORY_NAME = ".padsum-restore"
 
@@ -44,7 +51,7 @@ async def restore_backup(
     if backup_directory.resolve().is_relative_to(staging_directory.resolve()):
         raise BackupError(f"{backup_directory} is in {staging_directory}, which a restore overwrites: move it away")
     with lock_directory(config.data_directory):
-        if any(replica_directory.glob("log/*")):
+        if list_directory(replica_directory / "log"):
             raise BackupError(
                 f"{replica_directory / 'log'} holds a log, which may be newer than the backup: move it away first"
             )
@@ -58,7 +65,7 @@ async def restore_backup(
             # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
             with contextlib.suppress(FileNotFoundError):
                 (replica_directory / "log").rmdir()
-            for path in sorted(staging_directory.glob("*/"), key=lambda path: path.name == "log"):
+            for path in (*list_directory(staging_directory, "blobs"), staging_directory / "log"):
                 merge_directory(path, replica_directory / path.name)
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
@@ -90,7 +97,7 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path, allows_inco
     for first_index in range(1, backup.state.index + 1, store.segments.entry_count):
         last_index = min(first_index + store.segments.entry_count - 1, backup.state.index)
         (last_entry,) = await backup.read_entries(last_index, 1)
-        data = backup.segments.merge_copies(first_index, [backup.segments.get_path(first_index).read_bytes()])
+        data = backup.segments.merge_copies(first_index, [backup.segments.read_content(first_index)])
         store.segments.replace_segment(first_index, last_index, last_entry.entry_hash, data)
     async with store:
         store.mark_committed(store.head_state.index)
@@ -99,9 +106,12 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path, allows_inco
                 # `find_damage` counts the blobs that are missing.
                 with contextlib.suppress(BackupError):
                     await store.write_blob(entry, digest, await _read_or_rebuild_blob(backup, entry, digest))
+        for digest, entry in (await find_missing_final_blobs(backup, store)).items():
+            with contextlib.suppress(BackupError):
+                await store.write_blob(entry, digest, await _read_or_rebuild_blob(backup, entry, digest))
         await find_damage(store)
         if damage := describe_damage(store, backup.directory, backup.state.lost_file_count):
-            await _report_damage(store, damage, allows_incomplete_model)
+            await _report_damage(backup, store, damage, allows_incomplete_model)
 
 
 async def _read_or_rebuild_blob(backup: BackupLog, entry: Entry, digest: bytes) -> bytes:
@@ -131,7 +141,19 @@ async def _has_remaining_model(store: RoundStore) -> bool:
     return has_model
 
 
-async def _report_damage(store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
+async def _describe_pruned_model(backup: BackupLog) -> str:
+    """Replicas hold nothing from before a prune. A recovery ends the job anyway, so a new job loses no more."""
+    with contextlib.suppress(PadsumError):
+        model = await find_recoverable_model(backup, load_model)
+        if isinstance(model, GlobalModel) and (round_id := model.progress.last_round_id):
+            return (
+                f". The backup keeps an earlier model, from before the last prune: `padsum export {backup.directory} "
+                f"--round {round_id}` writes it, and `padsum job start --initial-model` continues from it"
+            )
+    return ""
+
+
+async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
     """A refusal would cost the whole backup, so only damage to the log or to its last model causes one."""
     if store.damaged_segments:
         raise BackupError(damage)
@@ -147,6 +169,7 @@ async def _report_damage(store: RoundStore, damage: str, allows_incomplete_model
             "`padsum recover` returns to the last model that remains"
             if await _has_remaining_model(store)
             else "no model of the last job remains, and `padsum recover` needs --discard-job"
+            + await _describe_pruned_model(backup)
         )
         if not allows_incomplete_model:
             raise BackupError(
