@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import load_coordinator_config, load_operator_config, read_latest_roster
+from padsum.config.roster_writer import RosterWriteError
 from padsum.coordinator import maintenance_requests, operator, requests
 from padsum.coordinator.rosters import LatestRoster
 from padsum.errors import PadsumError
@@ -18,11 +19,12 @@ from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import LogState
 from padsum.replication.errors import ReplicationError
-from padsum.storage import write_durably
+from padsum.storage import FileReadError, write_durably
 from padsum.transport import sessions
 from padsum.transport.pem import read_certificate
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError
 from tests.support.hung_disk import block_fsync
+from tests.support.read_errors import fail_reads
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 
@@ -48,12 +50,28 @@ async def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
     rosters.offer_roster(signed_roster := authority.read_roster())
 
     assert sessions.get_revoked_etcd_serials() == set(signed_roster.roster.revoked_etcd_serials)
-    await rosters.writer.wait_for_writes()
+    with pytest.raises(RosterWriteError, match=r"version=2 is not stored.*No space"):
+        await rosters.writer.confirm_write(signed_roster)
     assert read_latest_roster(config) == config.signed_roster
     is_full = False
     rosters.store_roster()
     await rosters.writer.wait_for_writes()
     assert read_latest_roster(config) == signed_roster
+
+
+async def test_unreadable_roster_does_not_undo_a_revocation(config):
+    membership.remove_member(authority := load_authority(config.bundle_directory.parent), "coordinator-2")
+    rosters = LatestRoster(config, lambda: None)
+    await rosters.writer.confirm_write(authority.read_roster())
+
+    with fail_reads("data/roster.json"), pytest.raises(FileReadError, match=r"data/roster\.json: Input/output error"):
+        read_latest_roster(config)
+
+
+@pytest.mark.parametrize("name", ["node.toml", "roster.json", "signing.key"])
+def test_io_error_in_a_bundle_is_no_config_error_so_that_systemd_restarts_the_daemon(config, name):
+    with fail_reads(name), pytest.raises(FileReadError):
+        load_coordinator_config(config.bundle_directory).load_signer()
 
 
 async def test_revocation_holds_on_a_hung_disk_and_rosters_are_stored_in_order(config):

@@ -1,6 +1,8 @@
 import asyncio
+import errno
 import io
 import random
+from unittest import mock
 
 import msgspec
 import pytest
@@ -70,6 +72,16 @@ async def test_hung_disk_delays_neither_a_removal_nor_the_other_hospitals(networ
     assert await asyncio.gather(*replies) == [200, 200]
     await network.stop_server(0)
     assert read_latest_roster(network.load_config("key-server-0")) == rosters[10]
+
+
+async def test_roster_whose_write_has_failed_applies_but_is_not_confirmed(network):
+    operator, path = network.create_session("operator-admin"), "/padsum/v1/draw"
+    body = msgspec.json.encode(signed := network.sign_roster(range(1, 12)))
+    with mock.patch("os.fsync", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+        assert await post(operator, ROSTER_PATH, body) == 507
+        assert await post(network.create_session("hospital-0"), path, VALID_BODIES[path]) == 401
+    assert await post(operator, ROSTER_PATH, body) == 200
+    assert read_latest_roster(network.load_config("key-server-0")) == signed
 
 
 async def test_neither_a_fork_nor_another_certified_key_restores_access(network):

@@ -11,12 +11,13 @@ import pytest
 from padsum.config.federation import Federation
 from padsum.operations import membership, rosters
 from padsum.operations.authority import load_authority
-from padsum.operations.client import NoLeaderError, OperatorClient
+from padsum.operations.client import CoordinatorsUnavailableError, NoLeaderError, OperatorClient
 from padsum.operations.provision import provision_federation
 
 
 @pytest.mark.parametrize("first_outcome", ["commit", "error", "silence"])
-def test_leader_is_asked_first_but_cannot_withhold_the_roster(tmp_path, monkeypatch, first_outcome):
+@pytest.mark.parametrize("are_writes_late", [False, True])
+def test_leader_is_asked_first_but_cannot_withhold_the_roster(tmp_path, monkeypatch, first_outcome, are_writes_late):
     async def change_roster(client, signed_roster):
         recipients.append("leader")
         if len(recipients) == 1 and first_outcome == "error":
@@ -26,6 +27,8 @@ def test_leader_is_asked_first_but_cannot_withhold_the_roster(tmp_path, monkeypa
 
     async def call_all(client, request, reply_type):
         recipients.append("coordinators")
+        if are_writes_late:
+            raise CoordinatorsUnavailableError("no coordinator answers")
         return dict.fromkeys(client.coordinators)
 
     def post_roster(session, url, **options):

@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
 from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId, choose_hub_end_id
-from padsum.config.toml import build_table, convert_table, encode_table, read_table
+from padsum.config.toml import build_table, convert_read_error, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.settings import LearningSettings
@@ -25,6 +25,7 @@ from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_rea
 from padsum.protocol.roster import Member, Roster, SignedRoster, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
+from padsum.storage import path_exists, read_if_exists
 from padsum.transport.pem import describe_expiry, format_time, read_certificate, read_private_key
 from padsum.transport.tls import Credentials, Identity, Role
 
@@ -178,7 +179,7 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     def load_signed_job(self) -> SignedJob | None:
         """Return the operator's signature of `job`, unless the bundle has none or `job` has been edited since."""
         path = self.bundle_directory / SIGNED_JOB_FILE_NAME
-        if not path.exists():
+        if not path_exists(path):
             return None
         try:
             signed_job = msgspec.json.decode(path.read_bytes(), type=SignedJob)
@@ -278,7 +279,7 @@ def read_signer(path: Path) -> Signer:
     try:
         return Signer(bytes.fromhex(path.read_text()))
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise convert_read_error(path, error) from None
     except ValueError:
         raise ConfigError(f"{path} is not an Ed25519 private key of 64 hexadecimal digits") from None
 
@@ -286,23 +287,30 @@ def read_signer(path: Path) -> Signer:
 def read_roster(path: Path, authority_public_key: bytes | None = None) -> SignedRoster:
     """Read a roster file, and verify its signature if `authority_public_key` is given."""
     try:
-        signed_roster = msgspec.json.decode(path.read_bytes(), type=SignedRoster)
+        return _decode_roster(path, path.read_bytes(), authority_public_key)
+    except OSError as error:
+        raise convert_read_error(path, error) from None
+
+
+def _decode_roster(path: Path, data: bytes, authority_public_key: bytes | None) -> SignedRoster:
+    try:
+        signed_roster = msgspec.json.decode(data, type=SignedRoster)
         if authority_public_key is not None:
             verify_roster(signed_roster, authority_public_key)
-    except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
     except (msgspec.DecodeError, ProtocolError) as error:
         raise ConfigError(f"{path}: {error}") from None
     return signed_roster
 
 
 def read_latest_roster(config: NodeConfig) -> SignedRoster:
-    """Return the later of the bundle's roster and the one that the node has stored in its data directory."""
-    path = config.data_directory / ROSTER_FILE_NAME
-    if not path.exists():
+    """Return the later of the bundle's roster and the one that the node has stored in its data directory.
+
+    An unreadable file raises FileReadError, since it may revoke a key that the bundle's roster still accepts.
+    """
+    if (data := read_if_exists(path := config.data_directory / ROSTER_FILE_NAME)) is None:
         return config.signed_roster
     try:
-        stored = read_roster(path, config.authority_public_key)
+        stored = _decode_roster(path, data, config.authority_public_key)
     except ConfigError as error:
         logger.error("the stored roster is unusable, so another node must deliver it again: %s", error)
         return config.signed_roster
@@ -317,7 +325,7 @@ def _read_dashboard_token(bundle_directory: Path) -> str:
     try:
         token = path.read_text().strip()
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise convert_read_error(path, error) from None
     except UnicodeDecodeError:
         raise ConfigError(f"{path} is not UTF-8 text") from None
     if len(token) < 16:

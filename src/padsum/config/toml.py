@@ -1,6 +1,7 @@
 """Conversion between TOML files and Structs, with errors that name the key and its value."""
 
 import difflib
+import errno
 import json
 import math
 import re
@@ -15,6 +16,7 @@ from msgspec import inspect
 
 from padsum.config.address import Address, parse_address
 from padsum.errors import ConfigError, PadsumError
+from padsum.storage import FileReadError
 
 MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
 # The keys inside this table belong to a plug-in, so none of its values is converted to or from an Address.
@@ -27,6 +29,13 @@ T = TypeVar("T")
 Table = dict[str, Any]
 
 
+def convert_read_error(path: Path, error: OSError) -> Exception:
+    """Only a wrong path or permission is a ConfigError. After an I/O error a supervisor has to restart the daemon."""
+    if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EACCES):
+        return ConfigError(f"{path}: {error.strerror}")
+    return FileReadError(path, error)
+
+
 def read_table(path: Path) -> Table:
     """Return the top-level table of the TOML file at `path`."""
     try:
@@ -36,7 +45,7 @@ def read_table(path: Path) -> Table:
             raise ConfigError(f"{path}: the file is larger than {MAX_FILE_SIZE_BYTES} bytes")
         return tomllib.loads(content.decode("utf-8-sig"))
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from error
+        raise convert_read_error(path, error) from error
     except UnicodeDecodeError as error:
         raise ConfigError(f"{path}: a TOML file must be saved as UTF-8: {error}") from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:

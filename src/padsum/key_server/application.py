@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import WSMsgType, web
 from aiohttp.typedefs import Handler
 
+from padsum.config.roster_writer import RosterWriteError
 from padsum.key_server.batch_api import BatchApi
 from padsum.key_server.membership import Membership
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
@@ -83,7 +84,12 @@ def create_application(
             membership.update_roster(signed)
         except ProtocolError as error:
             raise ApiError(400, str(error)) from None
-        await membership.writer.wait_for_writes()
+        try:
+            await membership.writer.confirm_write(membership.signed_roster)
+        except RosterWriteError as error:
+            # A hospital sends the roster again after each restart, and would take an error for a failed key source.
+            if get_peer_identity(request.get_extra_info("peercert")).role != "hospital":
+                raise ApiError(507, str(error)) from None
         return await get_health(request)
 
     async def handle_batch_call(request: web.Request) -> web.Response:

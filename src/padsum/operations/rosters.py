@@ -164,8 +164,11 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
                 await client.change_roster(signed_roster)
         await asyncio.gather(*map(send_to_key_server, config.key_shards))
         # The others then disconnect from a revoked leader, which might never commit its own revocation.
-        reached_ids = await client.call_all(OfferRoster(signed_roster), type(None))
+        reached_ids: set[int] = set()
+        # Each reply waits for a write, so all of them can be late or fail. Only the commit decides the outcome.
+        with contextlib.suppress(PadsumError):
+            reached_ids.update(await client.call_all(OfferRoster(signed_roster), type(None)))
+        await client.change_roster(signed_roster)
         for member in signed_roster.roster.coordinators:
             if member.member_id not in reached_ids:
                 report(f"{member.name} will get the roster from the other nodes later.")
-        await client.change_roster(signed_roster)
