@@ -36,6 +36,7 @@ def test_the_leading_direction_is_found_within_the_length_of_a_default_round(fea
     assert abs(statistic.directions[0] @ direction) > 0.95
     assert 0.1 < statistic.variances[0] / feature_count < 0.4
     assert np.linalg.norm(statistic.center - center) < 0.1
+    assert statistic.pair_count == pytest.approx(200 * 200, rel=0.15)
     rest_count = feature_count - len(statistic.variances)
     assert statistic.variances.sum() + rest_count * statistic.rest_variance == pytest.approx(feature_count)
     np.testing.assert_allclose(
@@ -56,13 +57,14 @@ def test_any_sum_gives_bounded_values(feature_count, column_count, pattern, step
     total = np.resize(pattern, CenteringLayout(feature_count, column_count).value_count) * float(step)
     packed = estimate_statistic(total, step, feature_count).pack_values()
     statistic = read_statistic({STATISTIC_NAME: packed}, feature_count)
-    assert np.abs(packed).max() <= feature_count + 1e-3
+    assert np.abs(packed[:-1]).max() <= feature_count + 1e-3
     assert np.linalg.norm(statistic.center) <= 1 + 1e-6
     assert statistic.rest_variance > 0
+    assert 0 <= statistic.pair_count <= 1e8
     np.testing.assert_array_equal(statistic.pack_values(), packed)
 
 
-@pytest.mark.parametrize(("column_count", "expected_digest"), [(96, "cbc377718650ac75"), (40, "902b3eba8fb55c43")])
+@pytest.mark.parametrize(("column_count", "expected_digest"), [(96, "125e813b13e1b838"), (40, "b036a5ef08e1caf5")])
 def test_the_estimate_has_the_same_bits_on_every_machine(column_count, expected_digest):
     layout = CenteringLayout(96, column_count)
     total = np.frombuffer(hashlib.shake_128(b"total").digest(layout.length), np.int8).astype(np.int32)

@@ -10,13 +10,21 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MAX_FEATURE_COUNT
 from padsum.learning.feature_statistic.eigenpairs import Floats, compute_eigenpairs, sum_rows
-from padsum.learning.feature_statistic.values import CENTER_WEIGHT, COUNT_WEIGHT, FEATURE_WEIGHT, get_sketch_signs
+from padsum.learning.feature_statistic.values import (
+    CENTER_WEIGHT,
+    COUNT_WEIGHT,
+    FEATURE_WEIGHT,
+    MOMENT_WEIGHT,
+    get_pair_sensitivity,
+    get_sketch_signs,
+)
 
 STATISTIC_NAME: Final = "statistic"  # Among a model's arrays.
 MAX_DIRECTION_COUNT: Final = 128
 # A divisor within this many deviations of 0 would amplify the noise.
 _MIN_DIVISOR_DEVIATIONS: Final = 3
 _MIN_REST_VARIANCE: Final = 0.01
+_MAX_COUNT: Final = 1e8  # Within the range of a model's arrays.
 _MAX_FACTOR: Final = math.isqrt(2**53 // MAX_FEATURE_COUNT)
 
 
@@ -32,31 +40,38 @@ class FeatureStatistic:
     directions: NDArray[np.float32]
     variances: NDArray[np.float32]
     rest_variance: float
+    pair_count: float = 0.0  # A noisy count of the pairs of patients behind the covariance.
 
     def pack_values(self) -> NDArray[np.float32]:
         parts = self.center, [self.rest_variance], np.column_stack([self.directions, self.variances]).ravel()
-        return np.concatenate(parts, dtype=np.float32)
+        return np.concatenate([*parts, [self.pair_count]], dtype=np.float32)
 
 
 def get_packed_length(feature_count: int, direction_count: int) -> int:
-    return (feature_count + 1) * (direction_count + 1)
+    return (feature_count + 1) * (direction_count + 1) + 1
 
 
 def read_statistic(arrays: Mapping[str, NDArray[np.float32]], feature_count: int) -> FeatureStatistic | None:
     """Return the statistic among a model's `arrays`, or None if the job has none."""
     if STATISTIC_NAME not in arrays:
         return None
-    rows = arrays[STATISTIC_NAME].reshape(-1, feature_count + 1)
-    return FeatureStatistic(rows[0, :-1], rows[1:, :-1], rows[1:, -1], float(rows[0, -1]))
+    rows, pair_count = arrays[STATISTIC_NAME][:-1].reshape(-1, feature_count + 1), float(arrays[STATISTIC_NAME][-1])
+    return FeatureStatistic(rows[0, :-1], rows[1:, :-1], rows[1:, -1], float(rows[0, -1]), pair_count)
 
 
 def estimate_statistic(total: Floats, deviation: float, feature_count: int) -> FeatureStatistic:
     """`total` is a sum of results of `compute_statistic_values`, with noise of `deviation` in each value."""
     center = _estimate_center(total[: feature_count + 1] / CENTER_WEIGHT, deviation / CENTER_WEIGHT)
     moment = total[feature_count + 1 :].reshape(feature_count, -1)
-    directions, excesses = _estimate_spikes(moment, deviation)
+    if not moment.any():
+        return FeatureStatistic(center, np.zeros((0, feature_count), np.float32), np.zeros(0, np.float32), 1.0)
+    indices, column_count = np.arange(feature_count), moment.shape[1]
+    trace = math.fsum(moment[indices, indices % column_count] * get_sketch_signs(feature_count, column_count))
+    pair_count = min(max(trace, 0) * get_pair_sensitivity(feature_count, column_count) / MOMENT_WEIGHT, _MAX_COUNT)
+    directions, excesses = _estimate_spikes(moment, trace, deviation)
     rest_variance = 1 - math.fsum(excesses) / feature_count
-    return FeatureStatistic(center, directions, (excesses + rest_variance).astype(np.float32), rest_variance)
+    variances = (excesses + rest_variance).astype(np.float32)
+    return FeatureStatistic(center, directions, variances, rest_variance, pair_count)
 
 
 def _estimate_center(total: Floats, deviation: float) -> NDArray[np.float32]:
@@ -69,17 +84,13 @@ def _estimate_center(total: Floats, deviation: float) -> NDArray[np.float32]:
     return (feature_sum * min(shrinkage / (FEATURE_WEIGHT * weight), 1 / math.sqrt(squared_norm))).astype(np.float32)
 
 
-def _estimate_spikes(moment: Floats, deviation: float) -> tuple[NDArray[np.float32], Floats]:
+def _estimate_spikes(moment: Floats, trace: float, deviation: float) -> tuple[NDArray[np.float32], Floats]:
     """Return the directions that stand out of the noise, and by how much their variances exceed that of the others.
 
     Noise alone has singular values up to deviation * (sqrt(rows) + sqrt(columns)), so a small federation gets few
     directions or none. A larger singular value is shrunk by the rule that minimizes the expected Frobenius error.
     """
     feature_count, column_count = moment.shape
-    if not moment.any():
-        return np.zeros((0, feature_count), np.float32), np.zeros(0)
-    indices = np.arange(feature_count)
-    trace = math.fsum(moment[indices, indices % column_count] * get_sketch_signs(feature_count, column_count))
     trace = max(trace, _MIN_DIVISOR_DEVIATIONS * deviation * math.sqrt(feature_count))
     if column_count == feature_count:
         moment, deviation = (moment + moment.T) / 2, deviation / math.sqrt(2)

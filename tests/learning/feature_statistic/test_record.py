@@ -1,0 +1,52 @@
+import pytest
+
+from padsum.errors import PadsumError
+from padsum.learning.feature_statistic.record import (
+    RECORD_NAME,
+    StatisticContribution,
+    StatisticRecord,
+    read_contributions,
+)
+
+KEY = "default/builtin-v1"
+
+
+def open_record(directory, key=KEY, job_id="1"):
+    record = StatisticRecord(directory)
+    record.prepare_upload(key, job_id)
+    return record
+
+
+def test_a_release_survives_restarts_and_covers_only_its_own_key(tmp_path):
+    open_record(tmp_path).begin_upload(KEY, b"lost before Close")
+    record = open_record(tmp_path)
+    record.begin_upload(KEY, b"plan")
+    for _ in range(2):  # A new leader repeats the Close.
+        record.record_release(b"plan")
+    for later_record in (record, open_record(tmp_path, job_id="2")):
+        with pytest.raises(PadsumError, match="already contributed"):
+            later_record.begin_upload(KEY, b"another plan")
+    assert open_record(tmp_path, "default/other").can_upload("default/other")
+    assert read_contributions(tmp_path)[KEY] == StatisticContribution("1", is_released=True)
+
+
+def test_only_the_last_upload_can_be_confirmed(tmp_path):
+    record = open_record(tmp_path)
+    record.begin_upload(KEY, b"first")
+    record.begin_upload(KEY, b"second")
+    with pytest.raises(PadsumError, match="last upload"):
+        record.record_release(b"first")
+
+
+@pytest.mark.parametrize(
+    "content", [b"", b"{", b'{"format_version":2}', b'{"format_version":1,"contributions":{},"new":1}']
+)
+def test_a_site_with_an_unreadable_record_keeps_it_and_does_not_contribute(tmp_path, caplog, content):
+    (tmp_path / RECORD_NAME).write_bytes(content)
+    assert not open_record(tmp_path).can_upload(KEY)
+    assert (tmp_path / RECORD_NAME).read_bytes() == content
+    assert RECORD_NAME in caplog.text
+
+
+def test_a_site_that_cannot_write_its_record_does_not_contribute(tmp_path):
+    assert not open_record(tmp_path / "missing").can_upload(KEY)
