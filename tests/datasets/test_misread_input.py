@@ -12,13 +12,20 @@ import pytest
 from PIL import Image, ImageOps
 from pydicom.data import get_testdata_file
 from pydicom.encaps import encapsulate, generate_frames
-from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit, JPEGExtended12Bit, JPEGLosslessSV1, RLELossless
+from pydicom.uid import (
+    HTJ2KLossless,
+    JPEG2000Lossless,
+    JPEGBaseline8Bit,
+    JPEGExtended12Bit,
+    JPEGLosslessSV1,
+    RLELossless,
+)
 
 from padsum.api.prediction import find_files
 from padsum.datasets.backbones.backbone import BackboneError
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.dataset import DataError
-from padsum.datasets.dicom_size import check_pixel_data_size
+from padsum.datasets.dicom import decode_dicom
 from padsum.datasets.images import decode_image
 from padsum.datasets.importer import CACHE_NAME, check_source, import_dataset
 from padsum.datasets.jpeg import read_frame_shape
@@ -563,16 +570,16 @@ def rewrite_dicom(pixels, is_rle, padding=b"", **elements):
     return file.getvalue()
 
 
-@pytest.mark.parametrize("is_rle", [False, True])
+@pytest.mark.parametrize(("is_rle", "border_height"), [(False, 0), (True, 0), (True, 12)])
 @pytest.mark.parametrize("elements", [{"Columns": 319}, {"Columns": 317}, {"Rows": 300}])
-def test_wrong_dicom_size_is_refused_despite_a_black_border(is_rle, elements):
+def test_wrong_dicom_size_is_refused(is_rle, border_height, elements):
     with pytest.raises(ImageError, match="more pixel data than Rows"):
-        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), is_rle, **elements), 96)
+        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, border_height), (0, 0))), is_rle, bytes(100), **elements), 96)
 
 
-def test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding():
-    with pytest.raises(ImageError):
-        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), False, bytes(100), Columns=317), 96)
+def test_too_few_dicom_rows_are_refused_despite_a_black_border():
+    with pytest.raises(ImageError, match="more pixel data than Rows"):
+        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), False, Rows=300), 96)
 
 
 @pytest.mark.parametrize("is_rle", [False, True])
@@ -583,9 +590,17 @@ def test_dicom_padding_of_the_size_of_whole_columns_changes_nothing(is_rle, byte
 
 
 @pytest.mark.parametrize("is_rle", [False, True])
-def test_dicom_file_with_swapped_rows_and_columns_is_refused(is_rle):
-    with pytest.raises(ImageError):
-        decode_image(rewrite_dicom(PIXELS, is_rle, Rows=320, Columns=400), 96)
+@pytest.mark.parametrize("row_count", [321, 400])
+def test_dicom_file_with_swapped_rows_and_columns_is_read_as_its_header_says(is_rle, row_count):
+    pixels = PIXELS[:row_count]
+    contents = rewrite_dicom(pixels, is_rle, Rows=320, Columns=row_count), encode_dicom(pixels.reshape(320, row_count))
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
+
+
+def test_uncompressed_black_border_beyond_the_stated_size_counts_as_padding():
+    pixels = np.pad(PIXELS, ((0, 12), (0, 0)))
+    contents = rewrite_dicom(pixels, False, Columns=317), encode_dicom(np.resize(pixels, (412, 317)))
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
 
 
 @pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
@@ -679,30 +694,6 @@ def test_error_for_an_ambiguous_column_names_the_option_that_resolves_it(read_ta
     assert read_table(table, label_names=("pneumonia",), findings_column="diagnosis") == [[1], [0]]
 
 
-@pytest.mark.parametrize(
-    "pixels",
-    [
-        np.random.default_rng(0).integers(0, 256, (60, 200)),
-        np.arange(60)[:, None].repeat(200, axis=1),
-        PIXELS[:60] // 4 + 128 * (np.arange(60)[:, None] % 2),
-        np.asarray(Image.fromarray(PIXELS).rotate(45))[:321],
-        PIXELS[:1],
-        PIXELS[:, :1],
-    ],
-    ids=["noise", "vertical ramp", "grid lines", "rotated", "one row", "one column"],
-)
-@pytest.mark.parametrize("padding", [b"", bytes(2000)], ids=["exact", "padded"])
-def test_valid_dicom_pixels_do_not_count_as_sheared(pixels, padding):
-    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(np.uint8(pixels), False, padding))))
-
-
-@pytest.mark.xfail(strict=True, reason="noise dominates the difference between rows at every width")
-def test_noisy_dicom_file_with_swapped_rows_and_columns_is_refused():
-    pixels = PIXELS[:321] // 2 + np.random.default_rng(0).integers(0, 64, (321, 320), np.uint8)
-    with pytest.raises(ImageError):
-        decode_image(rewrite_dicom(pixels, False, Rows=320, Columns=321), 96)
-
-
 def encode_cmyk_jpeg(**options):
     Image.fromarray(PIXELS[:391, :313]).convert("CMYK").save(file := io.BytesIO(), "JPEG", subsampling=2, **options)
     return file.getvalue()
@@ -720,24 +711,24 @@ def test_subsampled_cmyk_jpeg_has_pillows_pixels_unless_damaged(options):
             decode_image(damaged, 96)
 
 
-@pytest.mark.xfail(strict=True, raises=ImageError, reason="check_sequential_scan reads no progressive scans")
-def test_progressive_subsampled_cmyk_jpeg_is_read():
-    decode_image(encode_cmyk_jpeg(progressive=True), 96)
+def test_subsampled_cmyk_jpeg_with_excess_data_is_refused():
+    stream = encode_cmyk_jpeg()
+    with pytest.raises(ImageError, match="do not end with its last block"):
+        decode_image(stream[:3000] + stream[2000:], 96)
 
 
-@pytest.mark.xfail(strict=True, raises=ImageError, reason="the gap may be part of a segment that holds the orientation")
+def test_progressive_subsampled_cmyk_jpeg_is_refused_until_it_is_saved_as_gray():
+    with pytest.raises(ImageError, match="must be sequential and have one scan; save it as gray"):
+        decode_image(stream := encode_cmyk_jpeg(progressive=True), 96)
+    contents = encode_image(np.asarray(Image.open(io.BytesIO(stream)).convert("L"))), encode_cmyk_jpeg()
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
+
+
 @pytest.mark.parametrize(("gap", "xmp"), [(b"a" * 16, b""), (b"ab", b"<x/>")])
-def test_long_gap_or_gap_behind_jpeg_metadata_is_skipped(gap, xmp):
+def test_long_gap_or_gap_behind_jpeg_metadata_is_refused(gap, xmp):
     Image.fromarray(PIXELS).save(file := io.BytesIO(), "JPEG", xmp=xmp)
-    decode_image(file.getvalue().replace(b"\xff\xdb", gap + b"\xff\xdb", 1), 96)
-
-
-@pytest.mark.parametrize("period", [2, 3, 4.2, 8])
-@pytest.mark.parametrize(("row_count", "padding"), [(319, b""), (320, bytes(4096))], ids=["exact", "padded"])
-def test_diagonal_pattern_does_not_count_as_sheared(period, row_count, padding):
-    pattern = 20 * np.cos(2 * np.pi * np.indices((row_count, 320)).sum(axis=0) / period)
-    pixels = np.uint8(PIXELS[:row_count] // 2 + 30 + pattern.round())
-    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(pixels, False, padding))))
+    with pytest.raises(ImageError, match=f"{len(gap)} extraneous bytes before marker 0xdb"):
+        decode_image(file.getvalue().replace(b"\xff\xdb", gap + b"\xff\xdb", 1), 96)
 
 
 @pytest.mark.parametrize("precision", [0, 9, 12, 24])
@@ -754,18 +745,54 @@ def test_damaged_jpeg_marker_is_refused_despite_unusual_subsampling():
         decode_image(stream, 96)
 
 
-def test_checkerboard_with_twice_as_many_rows_as_columns_does_not_count_as_sheared():
-    rows, columns = np.indices((400, 200))
-    pixels = np.uint8(100 + 60 * np.sin(columns / 4) + 30 * np.sin(rows / 15) + 10 * ((rows + columns) % 2))
-    check_pixel_data_size(pydicom.dcmread(io.BytesIO(rewrite_dicom(pixels, False))))
-
-
-@pytest.mark.xfail(strict=True, reason="a lossless precision within BitsAllocated is not compared with BitsStored")
-def test_dicom_file_with_a_lowered_lossless_jpeg_precision_is_refused():
-    dicom = pydicom.dcmread(get_testdata_file("SC_rgb_jpeg_gdcm.dcm"))
+@pytest.mark.parametrize(
+    ("name", "marker", "offset", "value", "precision"),
+    [
+        ("SC_rgb_jpeg_gdcm.dcm", b"\xff\xc3", 4, 7, 7),
+        ("MR_small_jpeg_ls_lossless.dcm", b"\xff\xf7", 4, 17, 17),
+        ("MR_small_jp2klossless.dcm", b"\xff\x51", 40, 0x90, 17),
+    ],
+)
+def test_dicom_file_with_a_damaged_lossless_precision_is_refused(name, marker, offset, value, precision):
+    pytest.importorskip("gdcm")
+    dicom = pydicom.dcmread(get_testdata_file(name, download=False))
     stream = bytearray(next(generate_frames(dicom.PixelData, number_of_frames=1)))
-    stream[stream.index(b"\xff\xc3") + 4] = 7
+    stream[stream.index(marker) + offset] = value
     dicom.PixelData = encapsulate([bytes(stream)])
     dicom.save_as(file := io.BytesIO())
-    with pytest.raises(ImageError):
+    with pytest.raises(ImageError, match=f"{precision=}"):
         decode_image(file.getvalue(), 96)
+
+
+def decode_lossless_jpeg(precision, bits_stored):
+    """Return the stored values of a 12-bit stream of 10-bit samples, whose header states `precision`."""
+    pytest.importorskip("gdcm")
+    stream = bytearray(encode_lossless_jpeg(PIXELS[::10, ::10].astype(int) * 4))
+    stream[6] = precision
+    elements = {"Rows": 40, "Columns": 32, "BitsAllocated": 16, "BitsStored": bits_stored, "HighBit": bits_stored - 1}
+    return decode_dicom(encode_compressed_dicom(bytes(stream), JPEGLosslessSV1, **elements))[0]
+
+
+@pytest.mark.parametrize("precision", [4, 8, 11, 13, 14])
+def test_lossless_jpeg_precision_that_the_samples_contradict_is_refused(precision):
+    with pytest.raises(ImageError, match=f"{precision=}.*BitsStored=10"):
+        decode_lossless_jpeg(precision, 10)
+
+
+@pytest.mark.parametrize("bits_stored", [10, 12, 16])
+def test_intact_lossless_jpeg_precision_may_differ_from_bits_stored(bits_stored):
+    np.testing.assert_array_equal(decode_lossless_jpeg(12, bits_stored), PIXELS[::10, ::10].astype(int) * 4)
+
+
+def test_damaged_lossless_jpeg_precision_that_the_header_confirms_shifts_all_samples():
+    np.testing.assert_array_equal(decode_lossless_jpeg(13, 13), decode_lossless_jpeg(12, 13) + 2048)
+
+
+def test_high_throughput_jpeg_2000_is_read():
+    stream = bytes.fromhex(  # From OpenJPH, since Pillow cannot encode this block coding.
+        "ff4fff510029400000000004000000040000000000000000000000040000000400000000000000000001070101ff5000080002000000"
+        "01ff52000c00020001000104044001ff5c00072048484848ff64001700014f70656e4a50482056657220302e32362e332eff90000a00"
+        "00000000320001ff93c02a000f5f050300c0b400c027805440242120f6000394001fcf87f00086b400fe13d300ffd9"
+    )
+    content = encode_compressed_dicom(stream, HTJ2KLossless, Rows=4, Columns=4)
+    np.testing.assert_array_equal(decode_dicom(content)[0], np.arange(16).reshape(4, 4) ** 2)

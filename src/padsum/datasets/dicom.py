@@ -9,14 +9,15 @@ import numpy as np
 import pydicom
 from numpy.typing import NDArray
 from PIL import Image
+from pydicom import uid
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
-from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes, RLELossless
+from pydicom.pixels.utils import get_j2k_parameters, pixel_array
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
 from padsum.datasets.dicom_size import check_pixel_data_size
-from padsum.datasets.jpeg import check_entropy_coding, check_precision, read_frame_shape, reset_unused_fields
+from padsum.datasets.jpeg import check_entropy_coding, read_frame_shape, read_precision, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -26,6 +27,8 @@ from padsum.datasets.pixels import (
     iterate_strips,
 )
 
+_HIGH_THROUGHPUT_SYNTAXES: Final = (uid.HTJ2K, uid.HTJ2KLossless, uid.HTJ2KLosslessRPCL)
+_OVERLAY_BIT_POSITION_TAG: Final = 0x6000_0102
 # For files without Modality. Each key occurs in the names of that modality's SOP classes (PS3.4 B.5).
 _MODALITIES_BY_CLASS_NAME: Final = {
     "CT Image": "CT",
@@ -54,13 +57,17 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
     complete_pixel_description(dicom)
     check_pixel_count(dicom.Columns, dicom.Rows)
     transfer_syntax = dicom.file_meta.TransferSyntaxUID
-    if not get_decoder(transfer_syntax).is_available:
+    if transfer_syntax in _HIGH_THROUGHPUT_SYNTAXES and not get_decoder(transfer_syntax).is_available:
+        # OpenJPEG 2.5, which Pillow bundles, decodes these streams, but pydicom offers Pillow only plain JPEG 2000.
+        dicom.file_meta.TransferSyntaxUID = uid.JPEG2000
+        dicom.pixel_array_options(decoding_plugin="pillow")
+    elif not get_decoder(transfer_syntax).is_available:
         raise ImageError(
             f'{transfer_syntax.name} needs a decoder: run `pip install ".[dicom]"` in the padsum source directory'
         )
-    if transfer_syntax in (*JPEGTransferSyntaxes, *JPEGLSTransferSyntaxes, *JPEG2000TransferSyntaxes):
+    if transfer_syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes, *uid.JPEG2000TransferSyntaxes):
         _prepare_stream(dicom)
-    elif transfer_syntax == RLELossless or not transfer_syntax.is_compressed:
+    elif transfer_syntax == uid.RLELossless or not transfer_syntax.is_compressed:
         check_pixel_data_size(dicom)
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
@@ -83,7 +90,8 @@ def read_modality(path: Path) -> str:
 def _prepare_stream(dicom: pydicom.Dataset) -> None:
     """pydicom reshapes the decoded bytes by the DICOM header, and its JPEG decoders accept corrupt data."""
     stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
-    if dicom.file_meta.TransferSyntaxUID in JPEG2000TransferSyntaxes:
+    transfer_syntax = dicom.file_meta.TransferSyntaxUID
+    if transfer_syntax in uid.JPEG2000TransferSyntaxes:
         with Image.open(io.BytesIO(stream), formats=("JPEG2000",)) as image:
             shape: tuple[int, ...] | None = image.height, image.width, len(image.getbands())
     elif (shape := read_frame_shape(stream)) is None:
@@ -92,10 +100,30 @@ def _prepare_stream(dicom: pydicom.Dataset) -> None:
         raise ImageError(
             f"the DICOM file has (Rows, Columns, SamplesPerPixel)={expected_shape}, but its JPEG stream has {shape}"
         )
-    if dicom.file_meta.TransferSyntaxUID in JPEGTransferSyntaxes:
-        check_precision(stream, dicom.BitsAllocated, dicom.BitsStored)
+    if transfer_syntax in uid.JPEG2000TransferSyntaxes:
+        if (precision := get_j2k_parameters(stream).get("precision", 0)) > max(dicom.BitsAllocated, 16):
+            raise ImageError(f"the JPEG 2000 stream has {precision=}, but BitsAllocated={dicom.BitsAllocated}")
+        return
+    precision = read_precision(stream, dicom.BitsAllocated, dicom.BitsStored)
+    if transfer_syntax in uid.JPEGTransferSyntaxes:
         check_entropy_coding(stream)
         dicom.PixelData = encapsulate([reset_unused_fields(stream)])  # GDCM aborts the process on some warnings.
+    if transfer_syntax in (uid.JPEGLossless, uid.JPEGLosslessSV1):
+        _check_lossless_precision(dicom, precision)
+
+
+def _check_lossless_precision(dicom: pydicom.Dataset, precision: int) -> None:
+    """A wrong precision adds a constant to every sample. In an intact file, the samples fit both bit counts."""
+    bit_count = max(dicom.BitsStored, dicom.HighBit + 1)
+    # An encoder that keeps the unused bits also keeps what they hold, such as a sign or an overlay.
+    keeps_unused_bits = precision == dicom.BitsAllocated or _OVERLAY_BIT_POSITION_TAG in dicom
+    if precision == bit_count or keeps_unused_bits or dicom.PixelRepresentation == 1:
+        return
+    if int(pixel_array(dicom, raw=True, bits_stored=max(precision, bit_count)).max()) >> min(precision, bit_count):
+        raise ImageError(
+            f"the JPEG stream has {precision=} and the DICOM header BitsStored={dicom.BitsStored}, "
+            "but the samples do not fit both"
+        )
 
 
 def _get_modality(dicom: pydicom.Dataset) -> str:

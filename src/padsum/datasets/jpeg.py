@@ -1,5 +1,7 @@
 """The headers of JPEG streams, and strict decoding, in which every warning of libjpeg is an error."""
 
+import io
+import math
 import re
 import struct
 from collections.abc import Iterator
@@ -9,8 +11,7 @@ from typing import Final
 import numpy as np
 import simplejpeg
 from numpy.typing import NDArray
-
-from padsum.datasets.jpeg_scan import SEQUENTIAL_FRAME_MARKERS, check_sequential_scan
+from PIL import Image
 
 _MARKER_PREFIX: Final = 0xFF
 _START_OF_IMAGE: Final = b"\xff\xd8"
@@ -24,12 +25,19 @@ _GAP_PATTERN: Final = re.compile(rb".{1,15}?\xff([^\0\xff])(..)", re.DOTALL)  # 
 _APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
 _APP0_MARKER: Final = 0xE0
 _ICC_PROFILE_MARKER: Final = 0xE2
+_SEQUENTIAL_FRAME_MARKERS: Final = (0xC0, 0xC1)
 _LOSSLESS_FRAME_MARKER: Final = 0xC3
-_FRAME_MARKERS: Final = {*range(0xC0, 0xD0), 0xF7} - {0xC4, 0xC8, 0xCC}
+_JPEG_LS_FRAME_MARKER: Final = 0xF7
+_FRAME_MARKERS: Final = {*range(0xC0, 0xD0), _JPEG_LS_FRAME_MARKER} - {0xC4, 0xC8, 0xCC}
 _FRAME_HEADER: Final = struct.Struct(">xHHB")
 _SCAN_MARKER: Final = 0xDA
 _COMMENT_MARKER: Final = 0xFE
-_TABLE_MARKERS: Final = (0xC4, 0xDB, 0xDD)
+_RESTART_INTERVAL_MARKER: Final = 0xDD
+_TABLE_MARKERS: Final = (0xC4, 0xDB, _RESTART_INTERVAL_MARKER)
+_RESTART_MARKERS: Final = bytes(range(0xD0, 0xD8))
+_MARKER_PATTERN: Final = re.compile(rb"\xff([^\0\xff])")
+_FILLERS: Final = (bytes(254), bytes(range(254, 0, -1)))
+_TAIL_LENGTH: Final = 16  # Fewer bytes may hold only coefficients that change no pixel.
 _JFIF_LENGTH: Final = 14  # Without a thumbnail.
 _JFIF_IDENTIFIER: Final = b"JFIF\0"
 _SEQUENTIAL_SCAN_PARAMETERS: Final = bytes((0, 63, 0))  # Ss, Se, and Ah with Al (ITU-T T.81, table B.3).
@@ -52,8 +60,8 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
             if "determine subsampling" not in str(error):
                 raise
             segments, scan_data = _split_header(data)
-            check_sequential_scan(segments, scan_data)
             _check_markers(segments)
+            _check_scan_length(segments, scan_data)
             return None
         return pixels
 
@@ -68,17 +76,22 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
         raise
 
 
-def check_precision(stream: bytes, bits_allocated: int, bits_stored: int) -> None:
+def read_precision(stream: bytes, bits_allocated: int, bits_stored: int) -> int:
     """Raise ValueError unless the precision is valid (ITU-T T.81, table B.2) and fits the DICOM header's samples."""
-    for marker, start, _ in _iterate_segments(stream):
-        if marker in _FRAME_MARKERS:
-            lossy_precisions = (8, 12) if bits_stored > 8 else (8,)
-            precisions = range(2, 17) if marker == _LOSSLESS_FRAME_MARKER else lossy_precisions
-            if (precision := stream[start]) not in precisions or precision > bits_allocated:
-                raise ValueError(
-                    f"the JPEG stream has {precision=}, which is invalid for its coding process with "
-                    f"BitsAllocated={bits_allocated} and BitsStored={bits_stored}"
-                )
+    marker, start = next((marker, start) for marker, start, _ in _iterate_segments(stream) if marker in _FRAME_MARKERS)
+    precision = stream[start]
+    if marker == _JPEG_LS_FRAME_MARKER:  # pydicom takes the size of these samples from the stream.
+        is_valid = 2 <= precision <= 16
+    elif marker == _LOSSLESS_FRAME_MARKER:
+        is_valid = 2 <= precision <= min(bits_allocated, 16)
+    else:
+        is_valid = precision in ((8, 12) if bits_stored > 8 else (8,)) and precision <= bits_allocated
+    if not is_valid:
+        raise ValueError(
+            f"the JPEG stream has {precision=}, which is invalid for its coding process with "
+            f"BitsAllocated={bits_allocated} and BitsStored={bits_stored}"
+        )
+    return precision
 
 
 def check_entropy_coding(stream: bytes) -> None:
@@ -103,7 +116,7 @@ def check_entropy_coding(stream: bytes) -> None:
 def reset_unused_fields(stream: bytes) -> bytes:
     """Drop or reset the parts of the header that no pixel depends on, since libjpeg warns of nonstandard ones."""
     segments, scan_data = _split_header(stream)
-    is_sequential = any(marker in SEQUENTIAL_FRAME_MARKERS for marker, _ in segments)
+    is_sequential = any(marker in _SEQUENTIAL_FRAME_MARKERS for marker, _ in segments)
     for marker, parameters in segments:
         if marker == _APP0_MARKER and parameters[:-1].startswith(_JFIF_IDENTIFIER):
             parameters[len(_JFIF_IDENTIFIER)] = 1  # The major version.
@@ -124,6 +137,35 @@ def _check_markers(segments: list[_Segment]) -> None:
     for marker, _ in segments:
         if marker not in known_markers:
             raise ValueError(f"Corrupt JPEG data: unexpected marker 0x{marker:x} in the header")
+
+
+def _check_scan_length(segments: list[_Segment], scan_data: bytes) -> None:
+    """Raise ValueError if a scan that TurboJPEG cannot decode has too few or too many bytes, as most damage leaves it.
+
+    Pillow ignores both. But it has read beyond an offset only if its pixels depend on the bytes that follow.
+    """
+    headers, scan_header = dict(segments), segments[-1][1]
+    frame = next((headers[marker] for marker in _SEQUENTIAL_FRAME_MARKERS if marker in headers), None)
+    if frame is None or frame[6::3] != scan_header[1:-3:2]:
+        raise ValueError("JPEG data with this color subsampling must be sequential and have one scan; save it as gray")
+    unit_count = 1
+    for offset, shift in ((1, 0), (3, 4)):  # Extend the height and width to whole coded units, to crop no block.
+        unit_size = 8 * max(factors >> shift & 15 for factors in frame[7::3])
+        count = math.ceil(int.from_bytes(frame[offset : offset + 2]) / unit_size)
+        frame[offset : offset + 2] = (count * unit_size).to_bytes(2)
+        unit_count *= count
+    data, end_marker, _ = scan_data.partition(_END_OF_IMAGE)
+    restart_count = (unit_count - 1) // (int.from_bytes(headers.get(_RESTART_INTERVAL_MARKER, b"")) or unit_count)
+    parts = _MARKER_PATTERN.split(data := data.rstrip(b"\xff"))
+    if not end_marker or b"".join(parts[1::2]) != (_RESTART_MARKERS * restart_count)[:restart_count]:
+        raise ValueError(f"Corrupt JPEG data: expected {restart_count} restart markers in order, and the end marker")
+
+    def reads_beyond(length: int) -> bool:
+        streams = (_join_stream(segments, data[:length].rstrip(b"\xff") + filler + end_marker) for filler in _FILLERS)
+        return len({Image.open(io.BytesIO(stream), formats=("JPEG",)).tobytes() for stream in streams}) > 1
+
+    if reads_beyond(len(data)) or (len(parts[-1]) > _TAIL_LENGTH and not reads_beyond(len(data) - _TAIL_LENGTH)):
+        raise ValueError(f"Corrupt JPEG data: the scan's {len(data)} bytes do not end with its last block")
 
 
 def _split_header(stream: bytes) -> tuple[list[_Segment], bytes]:
