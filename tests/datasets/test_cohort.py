@@ -95,7 +95,7 @@ def test_row_of_a_study_labels_its_images_and_metadata_selects_views(tmp_path):
     options = partial(create_options, metadata_paths=(tmp_path / "metadata.csv",))
     report = check_source(tmp_path, options())
     assert (report.labels.tolist(), report.patient_indices.tolist()) == ([[1, 0]] * 3 + [[0, 1]], [0, 0, 0, 1])
-    assert report.problems == ["labels.csv line 4: no directory matches the study '53'"]
+    assert report.problems == ["labels.csv line 4: no directory or DICOM study matches the study '53'"]
     report = check_source(tmp_path, options(views=("Frontal",)))
     assert report.labels.tolist() == [[1, 0], [0, 1]]
     assert report.problems[1].startswith("p1/s51/c.png: its view is unknown")

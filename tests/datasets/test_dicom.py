@@ -13,7 +13,7 @@ from pydicom.dataset import Dataset
 from pydicom.tag import Tag
 from pydicom.uid import CTImageStorage
 
-from padsum.datasets.images import decode_image
+from padsum.datasets.images import decode_image, read_image_header
 from padsum.datasets.pixels import ImageError
 from tests.support.images import draw_image, encode_dicom
 
@@ -86,9 +86,9 @@ def test_pipeline_equals_dcmtk(tmp_path, modality_transform, voi_transform):
         path.write_bytes(encode_variant(*variant))
         if index % 5 < 2:  # Implicit VR, and big endian.
             subprocess.run(["dcmconv", ["+ti", "+tb"][index % 5], path, path], check=True)
-        actual, metadata = decode_image(path.read_bytes(), 96)
-        assert metadata.has_polarity_conflict == (variant[-2:] == ("MONOCHROME1", "IDENTITY"))
-        actual = 1 - actual if metadata.has_polarity_conflict else actual  # DCMTK lets the shape decide.
+        actual, header = decode_image(path.read_bytes(), 96).pixels, read_image_header(path)
+        assert header.has_polarity_conflict == (variant[-2:] == ("MONOCHROME1", "IDENTITY"))
+        actual = 1 - actual if header.has_polarity_conflict else actual  # DCMTK lets the shape decide.
         np.testing.assert_allclose(actual, render_with_dcmtk(path, voi_transform), atol=0.02, err_msg=str(variant))
 
 
@@ -127,8 +127,9 @@ def test_exact_window_in_a_functional_group_applies():
 
 
 @pytest.mark.parametrize("elements", [{"Modality": "CT"}, {"SOPClassUID": CTImageStorage}])
-def test_modality_comes_from_its_element_or_the_sop_class(elements):
-    assert decode_image(encode_dicom(PIXELS, **elements), 96).metadata.modality == "CT"
+def test_modality_comes_from_its_element_or_the_sop_class(tmp_path, elements):
+    (path := tmp_path / "a.dcm").write_bytes(encode_dicom(PIXELS, **elements))
+    assert read_image_header(path).modality == "CT"
 
 
 @pytest.mark.parametrize(

@@ -45,9 +45,24 @@ def test_hospital_whose_label_map_gives_a_finding_another_label_refuses_the_job(
         check_selection(Selection({"lung_opacity": ()}), Selection({"lungopacity": label_names[:1]}))
 
 
-def test_hospital_with_a_common_view_and_its_own_findings_accepts_the_job():
+@pytest.mark.parametrize(
+    ("views", "job_view"), [((), "frontal"), (("frontal", "lateral"), "frontal"), (("frontal",), "pa")]
+)
+def test_hospital_with_unknown_or_further_views_refuses_the_job(views, job_view):
+    with pytest.raises(JobRefusedError, match=f"import it again with --view {job_view}, or with --assume-view"):
+        check_selection(Selection(views=views), Selection(views=(job_view,)))
+
+
+@pytest.mark.parametrize(
+    ("views", "job_views"), [((), ()), (("lateral",), ()), (("pa",), ("frontal",)), (("frontal",), ("ap", "pa"))]
+)
+def test_hospital_whose_views_the_job_allows_accepts_it(views, job_views):
+    check_selection(Selection(views=views), Selection(views=job_views))
+
+
+def test_hospital_with_its_own_findings_accepts_the_job():
     label_names = build_dataset(10).label_names[:1]
-    job_selection = Selection({"opacity": label_names, "tube": ("device",)}, ("frontal",))
-    for selection in Selection(), Selection({"infiltrat": label_names, "opacity": label_names, "tube": ()}, ("pa",)):
+    job_selection = Selection({"opacity": label_names, "tube": ("device",)})
+    for selection in Selection(), Selection({"infiltrat": label_names, "opacity": label_names, "tube": ()}):
         check_selection(selection, job_selection)
         check_selection(job_selection, selection)

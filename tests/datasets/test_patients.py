@@ -67,6 +67,8 @@ def test_dicom_id_of_several_patients_identifies_none(tmp_path):
         ("\N{FULLWIDTH DIGIT ZERO}\N{FULLWIDTH DIGIT SEVEN}", "7"),
         ("p7\N{ZERO WIDTH SPACE}", "P7"),
         ("1e+05", "100000"),
+        ("A17\0", "A17"),
+        ("007 \0\0", "7"),
     ],
 )
 def test_spellings_of_an_id_are_one_patient(tmp_path, first_id, second_id):

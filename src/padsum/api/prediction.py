@@ -90,23 +90,31 @@ def predict_batches(
     from padsum.datasets.backbones.builtin import BuiltinBackbone
     from padsum.datasets.backbones.loading import load_model_backbone
     from padsum.datasets.embedding import EmbeddingTarget, ReadResult, choose_worker_count, read_items
-    from padsum.datasets.filters import describe_modality_problem, describe_polarity_problem, normalize_modality
+    from padsum.datasets.filters import describe_header_problem
+    from padsum.datasets.images import read_image_header
+    from padsum.datasets.pixels import ImageError
+    from padsum.datasets.policy import normalize_modality
 
     job, size = weights.job, weights.job.image_size
     # A model on pixels gets the same bytes that an import keeps. The features of the built-in backbone are not used.
     backbone = BuiltinBackbone() if size else load_model_backbone(job.backbone, job.feature_count, backbone_name)
     name = "builtin" if size else backbone_name or job.backbone
     target = EmbeddingTarget(name, backbone.identity, kept_image_size=size)
+    modalities, header_problems = list(map(normalize_modality, modalities)), {}
+    for path in file_paths:
+        try:
+            if problem := describe_header_problem(read_image_header(Path(path)), modalities, trust_monochrome1):
+                header_problems[path] = problem
+        except ImageError as error:
+            header_problems[path] = str(error)
+    file_paths = [path for path in file_paths if path not in header_problems]
     batches = read_items(map(Path, file_paths), target, backbone, worker_count or choose_worker_count(len(file_paths)))
-    modalities, remaining_paths = list(map(normalize_modality, modalities)), iter(file_paths)
+    remaining_paths = iter(file_paths)
     row_type = np.dtype(("u1", (size, size)) if size else ("<f4", (job.feature_count,)))
 
-    def predict_batch(batch: list[ReadResult]) -> Predictions:
+    def predict_batch(batch: Iterable[tuple[ReadResult, str]]) -> Predictions:
         paths, rows, problems = [], [], {}
-        for result, path in zip(batch, remaining_paths, strict=False):
-            if not isinstance(result, str):
-                problem = describe_modality_problem(result.attributes.modality, modalities)
-                result = problem or describe_polarity_problem(result.attributes, trust_monochrome1) or result
+        for result, path in batch:
             if isinstance(result, str):
                 problems[path] = result
             else:
@@ -119,6 +127,8 @@ def predict_batches(
 
     def iterate_results() -> Iterator[Predictions]:
         with closing(batches):
-            yield from map(predict_batch, batches)
+            if header_problems:
+                yield predict_batch((problem, path) for path, problem in header_problems.items())
+            yield from (predict_batch(zip(batch, remaining_paths, strict=False)) for batch in batches)
 
     return iterate_results()

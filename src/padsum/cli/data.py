@@ -52,10 +52,14 @@ ReaderColumnOption = Annotated[str | None, typer.Option(help="The column of read
 ViewOption = Annotated[
     list[str] | None, typer.Option("--view", help="Use only frontal, pa, ap or lateral images. Repeatable.")
 ]
+AssumeViewOption = Annotated[
+    Literal["frontal", "pa", "ap", "lateral"] | None,
+    typer.Option(help="Declare the view of images that state none. It is also the default of --view."),
+]
 ViewColumnOption = Annotated[str | None, typer.Option(help="The column of views, if it has an unusual name.")]
 ModalityOption = Annotated[
     list[str] | None,
-    typer.Option("--modality", help="Use only this modality, such as DX. Repeatable. Default: refuse non-radiographs."),
+    typer.Option("--modality", help="Use only this one: X-ray, DX, CR... Repeatable. Default: refuse all but X-rays."),
 ]
 MetadataOption = Annotated[
     list[Path] | None, typer.Option("--metadata", help="Another CSV file with patients, views or splits. Repeatable.")
@@ -88,6 +92,7 @@ def import_data(
     vote: VoteOption = "none",
     reader_column: ReaderColumnOption = None,
     views: ViewOption = None,
+    assume_view: AssumeViewOption = None,
     view_column: ViewColumnOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
@@ -150,6 +155,7 @@ def check_data(
     vote: VoteOption = "none",
     reader_column: ReaderColumnOption = None,
     views: ViewOption = None,
+    assume_view: AssumeViewOption = None,
     view_column: ViewColumnOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,

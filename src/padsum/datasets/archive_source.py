@@ -63,7 +63,7 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         ("--findings-column", options.findings_column),
         ("--reader-column", options.reader_column),
         ("--view-column", options.view_column),
-        ("--view", options.views),
+        ("--view, unlike --assume-view,", set(options.views) - {options.assume_view}),
         ("--modality", options.modalities),
     ):
         if value:

@@ -5,7 +5,7 @@ import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -18,18 +18,15 @@ from padsum.storage import decode_with_checksum, encode_with_checksum
 CACHE_FORMAT_VERSION: Final = 4
 
 
-class ItemAttributes(NamedTuple):
-    """What a file says about itself. An empty value means unknown."""
+class _Attributes(msgspec.Struct, frozen=True, array_like=True):
+    """Further items of the array are ignored."""
 
     patient_digest: bytes
-    modality: str
-    view: str
-    has_polarity_conflict: bool
 
 
 class _Row(msgspec.Struct, frozen=True):
     key: bytes
-    attributes: ItemAttributes
+    attributes: _Attributes
     features: bytes
 
 
@@ -73,10 +70,10 @@ class EmbeddingCache:
                 raise DataError(f"{path} has format version {version}; expected {CACHE_FORMAT_VERSION}. Delete it")
             connection.execute("PRAGMA synchronous = NORMAL")
 
-    def find_attributes(self, digest: bytes) -> ItemAttributes | None:
+    def find_patient_digest(self, digest: bytes) -> bytes | None:
         """Return None if `digest` is not cached, or its row is damaged."""
         row = self._read_rows([digest]).get(digest)
-        return None if row is None else row.attributes
+        return None if row is None else row.attributes.patient_digest
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
         """Return the concatenated features of `digests`."""
@@ -84,9 +81,9 @@ class EmbeddingCache:
             raise DataError(f"the embedding cache {self._path} was damaged during the import; repeat the command")
         return np.frombuffer(b"".join(rows[digest].features for digest in digests), "<f4")
 
-    def add_features(self, items: Iterable[tuple[bytes, ItemAttributes, bytes]]) -> None:
-        """Commit items of (content digest, attributes, little-endian float32 features)."""
-        rows = (_Row(self._key_prefix + digest, attributes, features) for digest, attributes, features in items)
+    def add_features(self, items: Iterable[tuple[bytes, bytes, bytes]]) -> None:
+        """Commit items of (content digest, patient digest, little-endian float32 features)."""
+        rows = (_Row(self._key_prefix + digest, _Attributes(patient), features) for digest, patient, features in items)
         with self._run_transaction() as connection:
             connection.executemany(
                 "INSERT OR REPLACE INTO embeddings VALUES (?, ?)",

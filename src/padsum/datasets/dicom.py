@@ -2,7 +2,6 @@
 
 import io
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Final
 
 import numpy as np
@@ -18,28 +17,10 @@ from pydicom.pixels.utils import get_j2k_parameters, pixel_array
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
 from padsum.datasets.dicom_size import check_pixel_data_size
 from padsum.datasets.jpeg import check_entropy_coding, read_frame_shape, read_precision, reset_unused_fields
-from padsum.datasets.pixels import (
-    GrayTransform,
-    ImageError,
-    ImageMetadata,
-    check_pixel_count,
-    convert_to_gray,
-    iterate_strips,
-)
+from padsum.datasets.pixels import GrayTransform, ImageError, check_pixel_count, convert_to_gray, iterate_strips
 
 _HIGH_THROUGHPUT_SYNTAXES: Final = (uid.HTJ2K, uid.HTJ2KLossless, uid.HTJ2KLosslessRPCL)
 _OVERLAY_BIT_POSITION_TAG: Final = 0x6000_0102
-# For files without Modality. Each key occurs in the names of that modality's SOP classes (PS3.4 B.5).
-_MODALITIES_BY_CLASS_NAME: Final = {
-    "CT Image": "CT",
-    "MR Image": "MR",
-    "Ultrasound": "US",
-    "Mammography": "MG",
-    "Nuclear Medicine": "NM",
-    "Positron Emission": "PT",
-    "Angiographic": "XA",
-    "Radiofluoroscopic": "RF",
-}
 
 
 @dataclass(frozen=True)
@@ -52,7 +33,8 @@ class _LookupTable:
         return self.entries.take(np.floor(values - self.first_input).astype(np.intp), mode="clip")
 
 
-def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMetadata]:
+def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, str]:
+    """Return the stored values, their transform, and PatientID."""
     dicom = pydicom.dcmread(io.BytesIO(content))
     complete_pixel_description(dicom)
     check_pixel_count(dicom.Columns, dicom.Rows)
@@ -73,18 +55,7 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]
     transform = _create_gray_transform(dicom, pixels) if pixels.ndim == 2 else convert_to_gray
-    patient_id, view = (str(dicom.get(keyword) or "") for keyword in ("PatientID", "ViewPosition"))
-    presentation = dicom.PhotometricInterpretation, get_code(dicom, "PresentationLUTShape")
-    has_conflict = presentation == ("MONOCHROME1", "IDENTITY")
-    return pixels, transform, ImageMetadata(patient_id, _get_modality(dicom), view, has_conflict)
-
-
-def read_modality(path: Path) -> str:
-    """Return "" if the header is unreadable or names no modality."""
-    try:
-        return _get_modality(pydicom.dcmread(path, stop_before_pixels=True))
-    except Exception:  # As in `decode_image`.
-        return ""
+    return pixels, transform, str(dicom.get("PatientID") or "")
 
 
 def _prepare_stream(dicom: pydicom.Dataset) -> None:
@@ -124,13 +95,6 @@ def _check_lossless_precision(dicom: pydicom.Dataset, precision: int) -> None:
             f"the JPEG stream has {precision=} and the DICOM header BitsStored={dicom.BitsStored}, "
             "but the samples do not fit both"
         )
-
-
-def _get_modality(dicom: pydicom.Dataset) -> str:
-    if modality := get_code(dicom, "Modality"):
-        return modality
-    class_name = getattr(dicom.get("SOPClassUID"), "name", "")
-    return next((modality for name, modality in _MODALITIES_BY_CLASS_NAME.items() if name in class_name), "")
 
 
 def _find_functional_group(dicom: pydicom.Dataset, keyword: str) -> pydicom.Dataset:

@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, DataError
-from padsum.datasets.filters import describe_exclusion, normalize_modality, normalize_view
+from padsum.datasets.filters import describe_exclusion, describe_filter_problem, describe_header_problem, normalize_view
 from padsum.datasets.image_index import AMBIGUOUS, DirectoryCheck, ImageIndex, StudyIndex, are_directories_compatible
-from padsum.datasets.images import find_images, is_dicom_file
+from padsum.datasets.images import find_images, is_dicom_file, read_image_header
 from padsum.datasets.label_layouts import Labels, is_chexpert_layout
-from padsum.datasets.label_table import LabelTable, open_label_table
+from padsum.datasets.label_table import ACCESSION_COLUMNS, STUDY_UID_COLUMNS, LabelTable, open_label_table
 from padsum.datasets.labels import (
     MODALITY_COLUMNS,
     PATIENT_COLUMNS,
@@ -24,8 +24,10 @@ from padsum.datasets.labels import (
     VIEW_COLUMNS,
     read_labels,
 )
+from padsum.datasets.pixels import ImageError, ImageHeader
+from padsum.datasets.policy import normalize_modality
 from padsum.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
-from padsum.datasets.splits import is_unknown_patient, normalize_id
+from padsum.datasets.splits import canonicalize_id, is_unknown_patient, normalize_id
 from padsum.datasets.voting import apply_vote, merge_findings
 
 _CHEXPERT_PATIENT_PATTERN: Final = r"(?i)patient\d+"
@@ -42,7 +44,7 @@ class _Attributes(NamedTuple):
 
 
 class _Row(NamedTuple):
-    """`problem` says why `image_indices` is empty. `study_directories` has the images of each matching directory."""
+    """`problem` says why `image_indices` is empty. `studies` has the images of each study that matches."""
 
     line_number: int
     name: str
@@ -50,7 +52,7 @@ class _Row(NamedTuple):
     attributes: _Attributes
     reader: str
     problem: str | None
-    study_directories: list[list[int]]
+    studies: list[list[int]]
 
 
 def open_directory_source(directory: Path, options: SourceOptions) -> Source:
@@ -67,7 +69,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         pairs = list(zip(attributes[index], row.attributes, strict=True))
         attributes[index] = _Attributes(*(old or new for old, new in pairs))
         for name, (old, new) in zip(_Attributes._fields, pairs, strict=True):
-            if old and new and old != new:
+            if old and new and canonicalize_id(old) != canonicalize_id(new):
                 is_usable[index] = False
                 problems.append(f"{table.path.name} line {row.line_number}: gives {paths[index]} a second {name}")
 
@@ -102,7 +104,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         # The table may describe other images too, but no rejected row may be an image's only one.
         unmatched_images = ImageIndex([path for index, path in enumerate(paths) if index not in matched_indices])
         for row in unmatched_rows:
-            is_matched = matched_indices.issuperset(chain.from_iterable(row.study_directories))
+            is_matched = matched_indices.issuperset(chain.from_iterable(row.studies))
             if not is_matched or unmatched_images.find_image(row.name) is not None:
                 raise metadata_table.create_error(row.line_number, str(row.problem))
         if not matched_indices:
@@ -112,20 +114,30 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
 
     exclusion_counts: Counter[str] = Counter()
     values = np.empty((len(paths), len(labels.names)), np.int8)
+    has_image = np.zeros(len(labels.values), bool)  # By row.
+    other_files: list[tuple[list[int], str]] = []  # The rows of each, and its problem if they have no image.
     for index, path in enumerate(paths):
-        modality = attributes[index].modality
-        if describe_exclusion("", modality, options) and is_dicom_file(directory / path):
-            from padsum.datasets.dicom import read_modality
-
-            modality = read_modality(directory / path) or modality
-        if exclusion := describe_exclusion(attributes[index].view, modality, options):
-            exclusion_counts[exclusion] += 1
-            is_usable[index] = False
-        elif not readings[index]:
-            problems.append(f"{path}: no row in {table.path.name}")
-            is_usable[index] = False
+        header, problem = _read_header(directory / path)
+        view = attributes[index].view or normalize_view(header.view) or options.assume_view or ""
+        header = header._replace(view=view, modality=header.modality or attributes[index].modality)
+        row_indices = [row_index for _, indices in readings[index].values() for row_index in indices]
+        if not header.other_content:
+            has_image[row_indices] = True
+        if exclusion := describe_exclusion(header.view, header.modality, options):
+            exclusion_counts[f"images with {exclusion}"] += 1
+        elif header.other_content:
+            exclusion_counts[f"files with {header.other_content}"] += 1
+            other_files.append((row_indices, f"{path}: {describe_header_problem(header, (), False)}"))
+        elif not row_indices:
+            problems.append(f"{path}: {problem or f'no row in {table.path.name}'}")
+        elif problem := problem or describe_filter_problem(header, options):
+            problems.append(f"{path}: {problem}")
         elif is_usable[index]:
             values[index] = _combine_readings(table, labels, list(readings[index].values()))
+            continue
+        is_usable[index] = False
+    problems += [problem for row_indices, problem in other_files if not has_image[row_indices].all()]
+    labels.notes.extend(f"{count} {kind} are left out." for kind, count in sorted(exclusion_counts.items()))
     usable_paths = [paths[index] for index in np.flatnonzero(is_usable)]
     usable_attributes = [attributes[index] for index in np.flatnonzero(is_usable)]
     return Source(
@@ -138,13 +150,18 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         iterate_items=lambda: (directory / path for path in usable_paths),
         get_item_name=usable_paths.__getitem__,
         label_policy=labels.policy,
-        views=[item.view for item in usable_attributes],
-        modalities=[item.modality for item in usable_attributes],
         has_dicom_file=lambda: any(is_dicom_file(directory / path) for path in usable_paths),
-        exclusion_counts=exclusion_counts,
         problems=problems,
         notes=labels.notes,
     )
+
+
+def _read_header(path: Path) -> tuple[ImageHeader, str | None]:
+    """Return an empty header and the problem if the file is unreadable."""
+    try:
+        return read_image_header(path), None
+    except ImageError as error:
+        return ImageHeader(), str(error)
 
 
 def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options: SourceOptions) -> Iterator[_Row]:
@@ -161,8 +178,9 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
     split_indices, modality_indices = find_columns(None, SPLIT_COLUMNS), find_columns(None, MODALITY_COLUMNS)
     patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
     if table.has_row_per_study:
-        study_index = StudyIndex(paths)
-        patient_ids = {normalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
+        study_index = StudyIndex(paths, (_read_header(directory / path)[0] for path in paths))
+        id_indices = find_columns(None, STUDY_UID_COLUMNS) or [table.key_index], find_columns(None, ACCESSION_COLUMNS)
+        patient_ids = {canonicalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
     else:
         image_index = ImageIndex(paths)
         names = (cells[table.key_index] for _, cells in table.iterate_rows())
@@ -175,13 +193,18 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
 
     for line_number, cells in table.iterate_rows():
         name, patient_id = cells[table.key_index], get_cell(cells, patient_indices)
-        problem, directories = None, []
+        problem, studies = None, []
         if table.has_row_per_study:
-            directories = study_index.find_directories(normalize_id(name), normalize_id(patient_id), patient_ids)
-            if image_indices := directories[0] if len(directories) == 1 else []:
+            studies = study_index.find_directories(canonicalize_id(name), canonicalize_id(patient_id), patient_ids)
+            stated = study_index.find_in_headers(*(canonicalize_id(get_cell(cells, item)) for item in id_indices))
+            if len(studies) != 1:
+                studies = stated or studies
+            elif stated and set(studies[0]).isdisjoint(chain.from_iterable(stated)):
+                studies += stated  # The name of a numbered directory may equal the ID by chance.
+            if image_indices := studies[0] if len(studies) == 1 else []:
                 name = paths[image_indices[0]]
             else:
-                problem = f"{'more than one' if directories else 'no'} directory matches the study {name!r}"
+                problem = f"{'more than one' if studies else 'no'} directory or DICOM study matches the study {name!r}"
         else:
             index = indices_by_name[name]
             if not (image_indices := [] if index is None or index == AMBIGUOUS else [index]):
@@ -211,7 +234,7 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
             normalize_modality(get_cell(cells, modality_indices)),
         )
         reader = get_cell(cells, reader_indices).casefold()
-        yield _Row(line_number, name, image_indices, attributes, reader, problem, directories)
+        yield _Row(line_number, name, image_indices, attributes, reader, problem, studies)
 
 
 def _check_columns_exist(tables: list[LabelTable], options: SourceOptions) -> None:

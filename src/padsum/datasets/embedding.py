@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
 from padsum.datasets.backbones.loading import load_backbone
-from padsum.datasets.cache import EmbeddingCache, ItemAttributes
+from padsum.datasets.cache import EmbeddingCache
 from padsum.datasets.images import DecodedImage, decode_image, read_image_file
 from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
@@ -34,7 +34,7 @@ class ReadItem(NamedTuple):
     """`features` is None if they are cached already or were not requested, and `image` if it was not requested."""
 
     digest: bytes
-    attributes: ItemAttributes
+    patient_digest: bytes
     features: bytes | None = None
     image: bytes | None = None
 
@@ -100,12 +100,11 @@ class _BatchReader:
             return decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
 
         image = quantize_pixels(decode_item(kept_size).pixels).tobytes() if kept_size else None
-        if self._cache and (attributes := self._cache.find_attributes(digest)):
-            return ReadItem(digest, attributes, image=image), None
+        if self._cache and (patient_digest := self._cache.find_patient_digest(digest)) is not None:
+            return ReadItem(digest, patient_digest, image=image), None
         backbone = self._get_backbone()
-        pixels, metadata = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
-        attributes = ItemAttributes(hash_patient_id(metadata.patient_id), *metadata[1:])
-        return ReadItem(digest, attributes, image=image), pixels
+        pixels, patient_id = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
+        return ReadItem(digest, hash_patient_id(patient_id), image=image), pixels
 
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""

@@ -1,26 +1,24 @@
 """Selection of images by view and by modality."""
 
-import re
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import Final
 
-from padsum.datasets.cache import ItemAttributes
 from padsum.datasets.names import normalize_name
-from padsum.datasets.policy import FRONTAL_VIEWS
+from padsum.datasets.pixels import ImageHeader
+from padsum.datasets.policy import UNKNOWN_NAMES, X_RAY, expand_views
 from padsum.datasets.source import SourceOptions
 
-_UNKNOWN_NAMES: Final = ("", "na", "n_a", "nan", "none", "null", "unk", "unknown")
 # Includes the defined terms of DICOM's ViewPosition (PS3.3 C.8.1.1) and PadChest's projections.
 _VIEWS_BY_NAME: Final = {
     **dict.fromkeys(("pa", "p_a", "posteroanterior", "postero_anterior"), "pa"),
     **dict.fromkeys(("ap", "a_p", "anteroposterior", "antero_posterior"), "ap"),
     **dict.fromkeys(("lateral", "lat", "l", "ll", "rl"), "lateral"),
-    **dict.fromkeys(_UNKNOWN_NAMES, ""),
+    **dict.fromkeys(UNKNOWN_NAMES, ""),
 }
 _POSTURE_WORDS: Final = {"chest", "erect", "upright", "supine", "horizontal", "portable", "left", "right"}
-# Projection radiography, and the values of converted or scanned images, which name no modality.
-_RADIOGRAPH_MODALITIES: Final = ("CR", "DX", "DR", "RG", "OT", "SC", "")
+_PROJECTION_MODALITIES: Final = {"CR", "DX", "DR", "RG", X_RAY}
+_RADIOGRAPH_MODALITIES: Final = {*_PROJECTION_MODALITIES, "OT", "SC", ""}  # Converted images name no modality.
 
 
 @lru_cache(maxsize=256)
@@ -30,50 +28,58 @@ def normalize_view(text: str) -> str:
     return _VIEWS_BY_NAME.get(name, name)
 
 
-@lru_cache(maxsize=256)
-def normalize_modality(text: str) -> str:
-    name = normalize_name(text)
-    if re.search("^c?xr$|x_?ray|radiograph", name):  # Tables use words instead of DICOM's codes.
-        return "RG"
-    return "" if name in _UNKNOWN_NAMES else name.replace("_", "").upper()
-
-
 def describe_exclusion(view: str, modality: str, options: SourceOptions) -> str | None:
     """Return the known view or modality because of which the filters leave an image out."""
-    if modality and options.modalities and modality not in options.modalities:
+    if _match_modality(modality, options.modalities) is False:
         return f"modality {modality!r}"
     return f"view {view!r}" if _match_view(view, options.views) is False else None
 
 
-def describe_filter_problem(view: str, modality: str, options: SourceOptions) -> str | None:
+def describe_filter_problem(header: ImageHeader, options: SourceOptions) -> str | None:
     """Return why an image that `describe_exclusion` does not leave out is unusable."""
-    if options.modalities and not modality:
+    if _match_modality(header.modality, options.modalities) is None:
+        if header.modality:
+            return f"its modality is X-ray, which may or may not be {options.modalities[0]}; pass --modality X-ray"
         return "--modality needs its modality, from a column named modality or the DICOM file"
-    if _match_view(view, options.views) is None:
-        return f"its view is {view or 'unknown'}; --view needs it from a column (--view-column) or DICOM's ViewPosition"
-    return describe_modality_problem(modality, options.modalities)
+    if _match_view(header.view, options.views) is None:
+        return (
+            f"its view is {header.view or 'unknown'}; --view needs it from a column (--view-column) or DICOM's "
+            f"ViewPosition{'' if header.view else ', or declared with --assume-view'}"
+        )
+    return describe_header_problem(header, options.modalities, options.trust_monochrome1)
+
+
+def describe_header_problem(header: ImageHeader, modalities: Sequence[str], trust_monochrome1: bool) -> str | None:
+    """Return why neither an import nor a prediction can use a file. `modalities` are accepted besides radiographs."""
+    if header.other_content:
+        return f"the file has {header.other_content}; expected an image for presentation"
+    if header.modality not in _RADIOGRAPH_MODALITIES and header.modality not in modalities:
+        return (
+            f"Modality={header.modality!r} is not a radiograph (CR, DX or RG); --modality selects the modalities to use"
+        )
+    if header.has_polarity_conflict and not trust_monochrome1:
+        return (
+            "PhotometricInterpretation=MONOCHROME1 contradicts PresentationLUTShape=IDENTITY; "
+            "pass --trust-monochrome1 if bones have low values in such files"
+        )
+    return None
 
 
 def _match_view(view: str, selected_views: Sequence[str]) -> bool | None:
     """Return whether a normalized `view` is selected, or None if it is too unspecific to decide."""
-    if not selected_views or view in selected_views or (view in FRONTAL_VIEWS and "frontal" in selected_views):
+    views, selected = expand_views([view]), expand_views(selected_views)
+    if not selected or views <= selected:
         return True
-    if not view or (view == "frontal" and any(selected in FRONTAL_VIEWS for selected in selected_views)):
-        return True if view and set(FRONTAL_VIEWS) <= set(selected_views) else None
+    return None if not view or views & selected else False
+
+
+def _match_modality(modality: str, selected_modalities: Sequence[str]) -> bool | None:
+    """Return whether a normalized `modality` is selected, or None if it is too unspecific to decide."""
+    selected = set(selected_modalities)
+    if not selected or not modality:
+        return None if selected else True
+    if modality in selected or (X_RAY in selected and modality in _RADIOGRAPH_MODALITIES):
+        return True
+    if modality == X_RAY and selected & _PROJECTION_MODALITIES:
+        return True if "RG" in selected else None  # RG is DICOM's general code for radiography.
     return False
-
-
-def describe_modality_problem(modality: str, selected_modalities: Sequence[str]) -> str | None:
-    """Return why an image is refused: it is no radiograph, and its `modality` is not explicitly selected."""
-    if modality in _RADIOGRAPH_MODALITIES or modality in selected_modalities:
-        return None
-    return f"Modality={modality!r} is not a radiograph (CR, DX or RG); --modality selects the modalities to use"
-
-
-def describe_polarity_problem(attributes: ItemAttributes, trust_monochrome1: bool) -> str | None:
-    if trust_monochrome1 or not attributes.has_polarity_conflict:
-        return None
-    return (
-        "PhotometricInterpretation=MONOCHROME1 contradicts PresentationLUTShape=IDENTITY; "
-        "pass --trust-monochrome1 if bones have low values in such files"
-    )

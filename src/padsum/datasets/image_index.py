@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Final
 
 from padsum.datasets.images import IMAGE_SUFFIXES
-from padsum.datasets.splits import normalize_id
+from padsum.datasets.pixels import ImageHeader
+from padsum.datasets.splits import canonicalize_id
 
 AMBIGUOUS: Final = -1
 
@@ -88,26 +89,38 @@ def are_directories_compatible(first_name: str, second_name: str) -> bool:
 
 
 class StudyIndex:
-    """Finds the directories of a study: those named ID, sID (as in MIMIC-CXR) or studyID."""
+    """Finds the images of a study. Each result has one list of image indices per candidate. All IDs are canonical."""
 
-    def __init__(self, relative_paths: Sequence[str]) -> None:
+    def __init__(self, relative_paths: Sequence[str], headers: Iterable[ImageHeader]) -> None:
         # The outer key is the ID and whether the directory's name has a prefix.
         self._directories: dict[tuple[str, bool], dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
-        for index, path in enumerate(relative_paths):
+        self._by_uid: dict[str, list[int]] = defaultdict(list)
+        self._by_accession_number: dict[str, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+        for index, (path, header) in enumerate(zip(relative_paths, headers, strict=True)):
             parts = _split_path(path)[:-1]
             for depth, name in enumerate(parts):
                 directory = "/".join(parts[: depth + 1])
-                self._directories[normalize_id(name), False][directory].append(index)
+                self._directories[canonicalize_id(name), False][directory].append(index)
                 if match := re.fullmatch(r"s(?:tudy)?[-_ ]?(\d.*)", name):
-                    self._directories[normalize_id(match[1]), True][directory].append(index)
+                    self._directories[canonicalize_id(match[1]), True][directory].append(index)
+            if header.study_uid:
+                self._by_uid[canonicalize_id(header.study_uid)].append(index)
+            if header.accession_number:
+                self._by_accession_number[canonicalize_id(header.accession_number)][header.study_uid].append(index)
 
     def find_directories(self, study_id: str, patient_id: str, patient_ids: Collection[str]) -> list[list[int]]:
-        """Return the image indices below each directory of the study. All IDs are normalized."""
+        """Search the directories named ID, sID (as in MIMIC-CXR) or studyID."""
         directories = self._directories.get((study_id, True))
         # Without a prefix, a directory of this name may be another patient's.
         if not directories and (study_id == patient_id or study_id not in patient_ids):
             directories = self._directories.get((study_id, False))
         return list(directories.values()) if directories else []
+
+    def find_in_headers(self, study_uid: str, accession_number: str) -> list[list[int]]:
+        """Search the DICOM headers. Their StudyID is not searched, since each device assigns its own."""
+        if study_uid in self._by_uid:
+            return [self._by_uid[study_uid]]
+        return list(self._by_accession_number.get(accession_number, {}).values())
 
 
 def _split_path(path: str) -> list[str]:

@@ -3,6 +3,8 @@
 import io
 import os
 import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -11,7 +13,7 @@ from numpy.typing import NDArray
 from PIL import ExifTags, Image, ImageOps, UnidentifiedImageError
 
 from padsum.datasets.jpeg import decode_jpeg
-from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, check_pixel_count, prepare_pixels
+from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageHeader, check_pixel_count, prepare_pixels
 
 # Part of every cache key: increment it when decoding or resizing changes.
 PREPROCESSING_VERSION: Final = 3
@@ -41,7 +43,7 @@ _DICOM_MAGIC_OFFSET: Final = 128
 
 class DecodedImage(NamedTuple):
     pixels: NDArray[np.float32]
-    metadata: ImageMetadata = ImageMetadata()
+    patient_id: str = ""
 
 
 def find_images(directory: Path, includes_unsupported: bool = False) -> list[str]:
@@ -72,32 +74,47 @@ def find_images(directory: Path, includes_unsupported: bool = False) -> list[str
     return sorted(relative_paths)
 
 
-def read_image_file(path: Path) -> bytes:
+@contextmanager
+def _convert_errors() -> Iterator[None]:
     try:
-        if not path.is_file():
-            raise ImageError("not a regular file" if path.exists() else "no such file")
-        if (size := path.stat().st_size) > MAX_FILE_BYTES:
-            raise ImageError(f"the file has {size} bytes; the limit is {MAX_FILE_BYTES}")
-        return path.read_bytes()
-    except OSError as error:
-        raise ImageError(error.strerror) from error
-
-
-def decode_image(content: bytes, image_size: int) -> DecodedImage:
-    """Decode a file by its content, whatever its suffix."""
-    try:
-        if content.startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET):
-            from padsum.datasets.dicom import decode_dicom
-
-            pixels, transform, metadata = decode_dicom(content)
-            return DecodedImage(prepare_pixels(pixels, image_size, transform), metadata)
-        return DecodedImage(prepare_pixels(_decode_png_or_jpeg(content, image_size), image_size))
+        yield
     except ImageError:
         raise
     except UnidentifiedImageError as error:
         raise ImageError("not a DICOM, PNG or JPEG file") from error
     except Exception as error:  # For damaged files, Pillow and pydicom raise about a dozen unrelated types.
-        raise ImageError("cannot decode: " + " ".join(str(error).split())) from error
+        system_message = error.strerror if isinstance(error, OSError) else None
+        raise ImageError(system_message or "cannot decode: " + " ".join(str(error).split())) from error
+
+
+@_convert_errors()
+def read_image_file(path: Path) -> bytes:
+    if not path.is_file():
+        raise ImageError("not a regular file" if path.exists() else "no such file")
+    if (size := path.stat().st_size) > MAX_FILE_BYTES:
+        raise ImageError(f"the file has {size} bytes; the limit is {MAX_FILE_BYTES}")
+    return path.read_bytes()
+
+
+@_convert_errors()
+def read_image_header(path: Path) -> ImageHeader:
+    """Read no pixels. The header of a PNG or JPEG file is empty."""
+    if not is_dicom_file(path):
+        return ImageHeader()
+    from padsum.datasets.dicom_header import read_dicom_header
+
+    return read_dicom_header(path)
+
+
+@_convert_errors()
+def decode_image(content: bytes, image_size: int) -> DecodedImage:
+    """Decode a file by its content, whatever its suffix."""
+    if content.startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET):
+        from padsum.datasets.dicom import decode_dicom
+
+        pixels, transform, patient_id = decode_dicom(content)
+        return DecodedImage(prepare_pixels(pixels, image_size, transform), patient_id)
+    return DecodedImage(prepare_pixels(_decode_png_or_jpeg(content, image_size), image_size))
 
 
 def is_dicom_file(path: Path) -> bool:

@@ -17,7 +17,7 @@ from padsum.clock import get_monotonic_time
 from padsum.datasets.archive_source import open_archive_source
 from padsum.datasets.backbones.backbone import Backbone
 from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX, MAX_IMAGE_SIZE, MIN_IMAGE_SIZE, load_backbone
-from padsum.datasets.cache import EmbeddingCache, ItemAttributes
+from padsum.datasets.cache import EmbeddingCache
 from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, load_dataset
 from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
@@ -106,7 +106,7 @@ def import_dataset(
             report = build_report(source, options, _spool_images(results, spool), report_progress)
         _record_problems(output_directory, report.problems, skip_invalid)
         if not len(report.labels):
-            raise DataError(f"{source_path} has no usable example")
+            raise DataError("\n  ".join([f"{source_path} has no usable example", *report.notes]))
 
         def read_examples(rows: NDArray[np.intp]) -> Examples:
             features = cache.read_features([digest.tobytes() for digest in report.digests[rows]])
@@ -186,12 +186,12 @@ def _record_problems(output_directory: Path, problems: list[str], skip_invalid: 
 
 def _store_results(batches: Iterable[list[ReadResult]], cache: EmbeddingCache) -> Generator[ReadResult, None, None]:
     """Commit new features in groups: a commit rewrites every index page that it touches."""
-    new_items: list[tuple[bytes, ItemAttributes, bytes]] = []
+    new_items: list[tuple[bytes, bytes, bytes]] = []
     commit_time = get_monotonic_time() + _COMMIT_INTERVAL_S
     try:
         for batch in batches:
             new_items += (
-                (result.digest, result.attributes, result.features)
+                (result.digest, result.patient_digest, result.features)
                 for result in batch
                 if isinstance(result, ReadItem) and result.features
             )

@@ -29,7 +29,9 @@ FILE_COLUMNS: Final = (
     "imageid",
     "dicomid",
 )
-STUDY_COLUMNS: Final = ("studyid", "study", "studyinstanceuid", "accessionnumber")
+STUDY_UID_COLUMNS: Final = ("studyinstanceuid", "studyuid")
+ACCESSION_COLUMNS: Final = ("accessionnumber", "accession")
+STUDY_COLUMNS: Final = ("studyid", "study", "studyinstanceuid", *ACCESSION_COLUMNS, "studyuid")
 SEPARATORS: Final = ",;\t|"
 _MAX_TITLE_ROWS: Final = 50
 _MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.

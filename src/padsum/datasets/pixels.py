@@ -22,13 +22,15 @@ class ImageError(DataError):
     """One image is unusable. The message gives the cause; the caller adds the image's name."""
 
 
-class ImageMetadata(NamedTuple):
-    """The DICOM elements PatientID, Modality and ViewPosition. An empty value means unknown."""
+class ImageHeader(NamedTuple):
+    """What a DICOM file says about itself. An empty value means unknown."""
 
-    patient_id: str = ""
     modality: str = ""
     view: str = ""
+    other_content: str = ""  # What the file holds instead of an image for presentation.
     has_polarity_conflict: bool = False  # MONOCHROME1 with PresentationLUTShape=IDENTITY.
+    study_uid: str = ""
+    accession_number: str = ""
 
 
 def check_pixel_count(width: int, height: int) -> None:

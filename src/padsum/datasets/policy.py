@@ -1,17 +1,20 @@
 """The label policy: the import options that must agree between the sites of one job."""
 
-from collections.abc import Collection
+import re
+from collections.abc import Collection, Iterable
+from functools import lru_cache
 from typing import Final, Literal, TypeAlias
 
 import msgspec
 
-from padsum.datasets.names import get_name_key
+from padsum.datasets.names import get_name_key, normalize_name
 
 LabelMeaning: TypeAlias = Literal["missing", "negative", "positive"]
 VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
 
 VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
-FRONTAL_VIEWS: Final = ("pa", "ap")
+X_RAY: Final = "XR"  # Any kind of radiograph.
+UNKNOWN_NAMES: Final = ("", "na", "n_a", "nan", "none", "null", "unk", "unknown")
 
 # Format 1 stores labels after the policy was applied, so no policy can be inferred from them
 # (journal/decisions/label-policy.md).
@@ -40,6 +43,19 @@ class Selection(msgspec.Struct, frozen=True):
     modalities: tuple[str, ...] = ()
 
 
+def expand_views(views: Iterable[str]) -> set[str]:
+    return {name for view in views for name in (("pa", "ap") if view == "frontal" else (view,))}
+
+
+@lru_cache(maxsize=256)
+def normalize_modality(text: str) -> str:
+    """Return a DICOM code, X_RAY, or "" if the modality is unknown. Options, tables and headers all pass through it."""
+    name = normalize_name(text)
+    if re.search("^c?xr$|x_?ray|radiograph", name):
+        return X_RAY
+    return "" if name in UNKNOWN_NAMES else name.replace("_", "").upper()
+
+
 def describe_policy_difference(policy: LabelPolicy | None, job_policy: LabelPolicy) -> str | None:
     """Return why a data set with `policy` does not match `job_policy`, or None if it does."""
     if policy is None:
@@ -55,12 +71,14 @@ def describe_policy_difference(policy: LabelPolicy | None, job_policy: LabelPoli
 
 
 def describe_selection_conflict(selection: Selection, job_selection: Selection, labels: Collection[str]) -> str | None:
-    """Return how `selection` contradicts the job's: no view in common, or other `labels` for one source."""
-    views, job_views = (
-        set(item.views) | set(FRONTAL_VIEWS if "frontal" in item.views else ()) for item in (selection, job_selection)
-    )
-    if views and job_views and not views & job_views:
-        return f"the data set has --view {list(selection.views)}, but job.views={list(job_selection.views)}"
+    """Return how `selection` contradicts the job's: unknown or further views, or other `labels` for one source."""
+    views, job_views = expand_views(selection.views), expand_views(job_selection.views)
+    if job_views and not (views and views <= job_views):
+        return (
+            f"the data set has {f'--view {list(selection.views)}' if views else 'unknown views'}, but "
+            f"job.views={list(job_selection.views)}; import it again with --view {' --view '.join(job_selection.views)}"
+            ", or with --assume-view if the images state none"
+        )
     job_labels_by_key = {get_name_key(source): names for source, names in job_selection.label_map.items()}
     for source, names in selection.label_map.items():
         job_names = job_labels_by_key.get(get_name_key(source), names)

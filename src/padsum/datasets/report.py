@@ -9,12 +9,6 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES
 from padsum.datasets.embedding import ReadResult
-from padsum.datasets.filters import (
-    describe_exclusion,
-    describe_filter_problem,
-    describe_polarity_problem,
-    normalize_view,
-)
 from padsum.datasets.source import Source, SourceOptions
 from padsum.datasets.splits import (
     DIGEST_SIZE,
@@ -60,7 +54,7 @@ def build_report(
     digests = bytearray()
     patient_digests: list[tuple[bytes, bytes]] = []  # From the tables, and from the file.
     is_usable = np.zeros(item_count, bool)
-    problems, notes, exclusion_counts = list(source.problems), list(source.notes), source.exclusion_counts.copy()
+    problems, notes = list(source.problems), list(source.notes)
     embedded_count = 0
     for index, result in enumerate(results):
         if report_progress:
@@ -68,23 +62,14 @@ def build_report(
         if isinstance(result, str):
             problems.append(f"{source.get_item_name(index)}: {result}")
             continue
-        view = (source.views and source.views[index]) or normalize_view(result.attributes.view)
-        modality = result.attributes.modality or (source.modalities[index] if source.modalities else "")
-        item_patients = (hash_patient_id(source.patient_ids[index]), result.attributes.patient_digest)
-        if exclusion := describe_exclusion(view, modality, options):
-            exclusion_counts[exclusion] += 1
-        elif (problem := describe_filter_problem(view, modality, options)) or (
-            problem := describe_polarity_problem(result.attributes, options.trust_monochrome1)
-        ):
-            problems.append(f"{source.get_item_name(index)}: {problem}")
-        elif not any(item_patients) and not options.one_image_per_patient:
+        item_patients = (hash_patient_id(source.patient_ids[index]), result.patient_digest)
+        if not any(item_patients) and not options.one_image_per_patient:
             problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ID_HINT}")
         else:
             is_usable[index] = True
             digests += result.digest
             patient_digests.append(item_patients)
             embedded_count += result.features is not None
-    notes += [f"{count} images with {reason} are left out." for reason, count in sorted(exclusion_counts.items())]
 
     indices = np.flatnonzero(is_usable)
     content_keys = _convert_to_keys(digests)

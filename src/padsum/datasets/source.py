@@ -2,7 +2,6 @@
 
 import os
 import re
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, fields
 from pathlib import Path
@@ -12,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL
-from padsum.datasets.names import get_name_key, normalize_name
-from padsum.datasets.policy import VIEW_NAMES, LabelMeaning, LabelPolicy, VoteRule
+from padsum.datasets.names import normalize_name
+from padsum.datasets.policy import VIEW_NAMES, X_RAY, LabelMeaning, LabelPolicy, VoteRule, normalize_modality
 from padsum.errors import ConfigError
 
 SourceItem: TypeAlias = Path | NDArray[Any]
@@ -45,6 +44,7 @@ _OPTION_VALUES: Final[dict[str, tuple[object, ...]]] = {
     **dict.fromkeys(("uncertain", "blank", "absent"), (*LABEL_VALUES, None)),
     **dict.fromkeys(("one_image_per_patient", "trust_monochrome1"), (False, True)),
     "vote": get_args(VoteRule),
+    "assume_view": (*VIEW_NAMES, None),
 }
 
 
@@ -72,6 +72,7 @@ class SourceOptions:
     views: tuple[str, ...] = ()
     modalities: tuple[str, ...] = ()
     trust_monochrome1: bool = False
+    assume_view: str | None = None
 
     def __post_init__(self) -> None:
         for name, values in _OPTION_VALUES.items():
@@ -87,12 +88,14 @@ class SourceOptions:
         if "" in names or len(set(names)) != len(names):
             raise ConfigError(f"label names {list(self.label_names)} must be distinct and not empty")
         object.__setattr__(self, "label_names", names)
-        object.__setattr__(self, "views", tuple(sorted(set(map(normalize_name, self.views)))))
-        if not set(self.views) <= set(VIEW_NAMES):
+        views = set(map(normalize_name, self.views)) or set(filter(None, [self.assume_view]))
+        object.__setattr__(self, "views", tuple(sorted(views)))
+        if not views <= set(VIEW_NAMES):
             raise ConfigError(f"views={list(self.views)} must be among {', '.join(VIEW_NAMES)}")
-        if any(re.search("[,; ]", name) or not name for name in self.modalities):
+        modalities = {name: normalize_modality(name) for name in self.modalities}
+        if any(not code or re.search("[,;]" if code == X_RAY else "[,; ]", name) for name, code in modalities.items()):
             raise ConfigError(f"modalities={list(self.modalities)} must be single codes, such as DX; repeat --modality")
-        object.__setattr__(self, "modalities", tuple(sorted({get_name_key(name).upper() for name in self.modalities})))
+        object.__setattr__(self, "modalities", tuple(sorted(set(modalities.values()))))
         try:
             re.compile(self.patient_pattern or "")
         except re.error as error:
@@ -106,8 +109,7 @@ class SourceOptions:
 class Source:
     """Labelled examples whose items (image files, pixel arrays or embeddings) are read on demand, in order.
 
-    `exclusion_counts` counts the inputs that the filters leave out, and `problems` names all others that are not among
-    the examples. An empty patient ID, view or modality means unknown; `views` and `modalities` may be empty lists.
+    `problems` names the inputs that are neither among the examples nor filtered. An empty patient ID means unknown.
     """
 
     label_names: tuple[str, ...]
@@ -118,10 +120,7 @@ class Source:
     get_item_name: Callable[[int], str]
     label_policy: LabelPolicy
     embedding_length: int | None = None
-    views: list[str] = field(default_factory=list)
-    modalities: list[str] = field(default_factory=list)
     has_dicom_file: Callable[[], bool] = lambda: False
-    exclusion_counts: Counter[str] = field(default_factory=Counter)
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
 

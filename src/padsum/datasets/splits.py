@@ -27,11 +27,12 @@ _PLACEHOLDER_KEYS: Final = {
 _PLACEHOLDER_PATTERN: Final = re.compile(r"#(\D+|div/0)[!?]|#(\D/\D|nv)|err:\d{3}|\\n|-1([.,]0+)?")
 _NUMERIC_ID_PATTERN: Final = re.compile(r"(\d+)([.,]0{1,2})?")
 _FLOAT_ID_PATTERN: Final = re.compile(r"[0-9](\.[0-9]+)?e\+[0-9]{2}")
+_PADDING_CHARACTERS: Final = "".join(map(chr, (*range(0x21), *range(0x7F, 0xA0))))  # Control characters and the space.
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
 def is_unknown_patient(patient_id: str) -> bool:
-    text = _canonicalize_id(patient_id)
+    text = canonicalize_id(patient_id)
     return get_name_key(text) in _PLACEHOLDER_KEYS or _PLACEHOLDER_PATTERN.fullmatch(text) is not None
 
 
@@ -41,12 +42,12 @@ def normalize_id(text: str) -> str:
     return (match[1].lstrip("0") or "0") if (match := _NUMERIC_ID_PATTERN.fullmatch(text)) else text
 
 
-def _canonicalize_id(text: str) -> str:
-    """Also undo Unicode's equivalent forms, invisible characters, and the exponent of a floating-point column."""
+def canonicalize_id(text: str) -> str:
+    """Also undo Unicode's equivalent forms, invisible characters, padding, and a floating-point column's exponent."""
     if not text.isascii():
         visible_text = "".join(character for character in text if unicodedata.category(character) != "Cf")
         text = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", visible_text).casefold())
-    text = normalize_id(text)
+    text = normalize_id(text.strip(_PADDING_CHARACTERS))
     return f"{Decimal(text):f}" if _FLOAT_ID_PATTERN.fullmatch(text) else text
 
 
@@ -54,7 +55,7 @@ def hash_patient_id(patient_id: str) -> bytes:
     """Return the keys of the normalized ID and of its canonical form, or an empty value if the patient is unknown."""
     if is_unknown_patient(patient_id):
         return b""
-    forms = normalize_id(patient_id), _canonicalize_id(patient_id)
+    forms = normalize_id(patient_id), canonicalize_id(patient_id)
     return b"".join(hashlib.sha256(form.encode()).digest()[:_KEY_SIZE] for form in forms)
 
 

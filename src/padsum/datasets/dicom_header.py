@@ -1,0 +1,60 @@
+"""What the header of a DICOM file says about its content. See journal/decisions/dicom-pipeline.md."""
+
+import re
+from pathlib import Path
+from typing import Final
+
+import pydicom
+
+from padsum.datasets.dicom_elements import get_code
+from padsum.datasets.pixels import ImageHeader
+from padsum.datasets.policy import normalize_modality
+
+# For files without Modality. Each key occurs in the names of that modality's SOP classes (PS3.4 B.5).
+_MODALITIES_BY_CLASS_NAME: Final = {
+    "CT Image": "CT",
+    "MR Image": "MR",
+    "Ultrasound": "US",
+    "Mammography": "MG",
+    "Nuclear Medicine": "NM",
+    "Positron Emission": "PT",
+    "Angiographic": "XA",
+    "Radiofluoroscopic": "RF",
+}
+_DOCUMENT_MODALITIES: Final = ("SR", "PR", "KO", "DOC")  # Reports, presentation states, key objects and documents.
+_DOCUMENT_CONVERSION_TYPES: Final = ("SD", "DRW")  # Scanned documents and drawings (PS3.3 C.8.6.1). Film is DF.
+_CAPTURE_PATTERN: Final = re.compile(
+    r"SCREEN[ _-]?(SAVE|SHOT|CAPTURE)|DOSE[ _-]?(REPORT|SCREEN|INFO|RECORD|SUMMARY|SHEET)\b|(EXAM|PATIENT) PROTOCOL"
+)
+
+
+def read_dicom_header(path: Path) -> ImageHeader:
+    dicom = pydicom.dcmread(path, stop_before_pixels=True)
+    class_name = getattr(dicom.get("SOPClassUID"), "name", "")
+    class_modality = next((modality for name, modality in _MODALITIES_BY_CLASS_NAME.items() if name in class_name), "")
+    presentation = get_code(dicom, "PhotometricInterpretation"), get_code(dicom, "PresentationLUTShape")
+    return ImageHeader(
+        modality=normalize_modality(get_code(dicom, "Modality")) or class_modality,
+        view=get_code(dicom, "ViewPosition"),
+        other_content=_describe_other_content(dicom, class_name),
+        has_polarity_conflict=presentation == ("MONOCHROME1", "IDENTITY"),
+        study_uid=get_code(dicom, "StudyInstanceUID"),
+        accession_number=get_code(dicom, "AccessionNumber"),
+    )
+
+
+def _describe_other_content(dicom: pydicom.Dataset, class_name: str) -> str:
+    """Converted and derived radiographs are Secondary Captures or DERIVED too, so neither fact excludes a file."""
+    if "Storage" in class_name and "Image" not in class_name:
+        return f"no image ({class_name})"
+    if (modality := get_code(dicom, "Modality")) in _DOCUMENT_MODALITIES:
+        return f"a document (Modality={modality})"
+    if (conversion_type := get_code(dicom, "ConversionType")) in _DOCUMENT_CONVERSION_TYPES:
+        return f"a document (ConversionType={conversion_type})"
+    if "For Processing" in class_name or get_code(dicom, "PresentationIntentType") == "FOR PROCESSING":
+        return "raw detector values (FOR PROCESSING)"
+    # A description is free text, so it cannot overrule the SOP class of a radiograph.
+    for keyword in ("ImageType", "SeriesDescription") if "Secondary Capture" in class_name else ("ImageType",):
+        if match := _CAPTURE_PATTERN.search(get_code(dicom, keyword)):
+            return f"a screen capture ({keyword} has {match[0]})"
+    return ""
