@@ -193,6 +193,8 @@ def test_label_map_assigns_columns_to_readers(parse_labels, tmp_path):
     [
         ("nodule,lesion\n", "no header row with the columns source and label"),
         ("source,label\n", "no rows"),
+        ("source,label\nnodule,granulom?\n", r"has 'granulom\?', but the labels are granuloma"),
+        ("source,label\nnodule,not assessed\nnodule,\n", "line 3: contradicts"),
         ("source,label\nnodule,lesion\nnodule,\n", "line 3: contradicts"),
         ("source,label\nnodule,lesion|opacity\n", "line 2: a cell holds several names"),
         ("source,label\nnodule,lesion\ngranulom,lesion\n", "granuloma, which may or may not mean 'granulom'"),
@@ -202,3 +204,98 @@ def test_wrong_label_map_is_refused_with_its_cause(parse_labels, tmp_path, map_c
     (tmp_path / "map.csv").write_text(map_content)
     with pytest.raises(DataError, match=message):
         parse_labels("file,finding\na,nodule\nb,granuloma\n", label_map_path=tmp_path / "map.csv")
+
+
+@pytest.fixture
+def write_map(tmp_path):
+    def write_rows(rows):
+        (path := tmp_path / "map.csv").write_text(f"source,label\n{rows}")
+        return path
+
+    return write_rows
+
+
+SUBTYPES = "file,finding\na,Pneumonia\nb,Pneumonia/Viral\nc,No Finding\n"
+
+
+@pytest.mark.parametrize("label_names", [(), ("pneumonia",), ("pneumonia_viral",), ("pneumonia", "pneumonia_viral")])
+def test_subtype_and_its_parent_are_not_negative_for_each_other(parse_labels, write_map, label_names):
+    with pytest.raises(DataError, match=r"may or may not mean 'pneumonia.*--label-map"):
+        parse_labels(SUBTYPES, label_names=label_names)
+    path = write_map(
+        "pneumonia_viral,pneumonia\npneumonia_viral,pneumonia_viral\npneumonia,pneumonia_viral?\npneumonia,pneumonia\n"
+    )
+    expected = {"pneumonia": [1, 1, 0], "pneumonia_viral": [-1, 1, 0]}
+    labels = parse_labels(SUBTYPES, label_names=label_names, label_map_path=path)
+    assert labels == {name: expected[name] for name in label_names or expected}
+
+
+def test_misspelled_finding_is_no_label_of_its_own(parse_labels):
+    with pytest.raises(DataError, match="pnuemonia, which may or may not mean 'pneumonia'"):
+        parse_labels("file,finding\na,pneumonia\nb,pnuemonia\n")
+
+
+@pytest.mark.parametrize("names", [("covid", "non_covid"), ("severity_1", "severity_10")])
+def test_similar_classes_that_exclude_each_other_are_labels(parse_labels, names):
+    assert parse_labels("file,class\na,{}\nb,{}\n".format(*names)) == {names[0]: [1, 0], names[1]: [0, 1]}
+
+
+def test_subtype_that_is_listed_with_its_parent_needs_no_map(parse_labels):
+    assert parse_labels("file,findings\na,mass|lung mass\nb,normal\n", label_names=("mass",)) == {"mass": [1, 0]}
+
+
+@pytest.mark.parametrize(("cell", "value"), [("YES", 1), ("NO", 0)])
+def test_label_column_that_contradicts_the_findings_is_refused_without_a_selection(parse_labels, cell, value):
+    content = f"Image Index,Finding Labels,Pneumothorax\na,No Finding,{cell}\nb,Pneumothorax,{cell}\n"
+    with pytest.raises(DataError, match=r"--label pneumothorax;.*--findings-column finding_labels"):
+        parse_labels(content)
+    assert parse_labels(content, label_names=("pneumothorax",)) == {"pneumothorax": [value, value]}
+    assert parse_labels(content, findings_column="finding_labels")["pneumothorax"] == [0, 1]
+
+
+@pytest.mark.parametrize("label_names", [(), ("mass",)])
+@pytest.mark.parametrize(
+    "cell", ["todo", "To do", "Not yet read", "['exclude']", "['unchanged']", "['']", "['pending']"]
+)
+def test_cell_without_a_reading_is_missing(parse_labels, cell, label_names):
+    assert parse_labels(f"file,labels\na,mass\nb,normal\nc,{cell}\n", label_names=label_names) == {"mass": [1, 0, -1]}
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "file,findings\na,offen\nb,offen|mass\nc,edema\n",
+        "file,findings,offen\na,normal,1\nb,mass,1\nc,edema,0\n",
+        "file,edema,mass,offen\na,0,0,1\nb,0,1,yes\nc,1,0,\n",
+    ],
+)
+def test_label_map_marks_a_finding_or_column_as_not_assessed(parse_labels, write_map, content):
+    labels = parse_labels(content, label_map_path=write_map("Offen,Not assessed\n"))
+    assert labels == {"edema": [-1, -1, 1], "mass": [-1, 1, 0]}
+
+
+def test_every_finding_that_counts_as_negative_is_listed(tmp_path, write_map):
+    names = [f"device_{index:02}" for index in range(50)]
+    (path := tmp_path / "labels.csv").write_text(f"file,findings\na,mass\nb,todo\nc,tube\nd,tube|{'|'.join(names)}\n")
+    options = SourceOptions(label_names=("mass",), label_map_path=write_map("tube,\n"))
+    (note,) = read_labels(open_label_table(path, None), options).notes
+    assert note.partition(": ")[2] == "".join(f"{name} (1), " for name in names) + "tube (2)."
+
+
+@pytest.mark.parametrize("absent", [None, "negative"])
+def test_table_of_which_no_cell_is_read_gives_no_negatives(parse_labels, absent):
+    with pytest.raises(DataError, match="has the columns encodedpixels") as error:
+        parse_labels("ImageId,EncodedPixels\na,-1\nb,40 3 29 5\n", label_names=("pneumothorax",), absent=absent)
+    assert "--absent" not in str(error.value)
+
+
+@pytest.mark.parametrize("content", ["file,finding\na,edema\nb,normal\nc,\n", "file,edema\na,1\nb,0\nc,\n"])
+def test_absent_label_is_negative_only_in_rows_with_a_reading(parse_labels, content):
+    assert parse_labels(content, label_names=("edema", "mass"), absent="negative")["mass"] == [0, 0, -1]
+
+
+@pytest.mark.parametrize("label_names", [(), ("mass", "edema")])
+def test_mapped_column_is_not_dropped_for_its_invalid_cells(parse_labels, write_map, label_names):
+    options = {"label_names": label_names, "label_map_path": write_map("tumor,mass\n"), "absent": "negative"}
+    with pytest.raises(DataError, match="column 'tumor' has the value 'left'"):
+        parse_labels("file,mass,tumor\na,0,left\nb,1,\n", **options)

@@ -174,6 +174,15 @@ def test_image_without_a_class_index_is_in_no_class(tmp_path, value, option):
     assert check_source(path, create_options(**{option: "negative"})).labels.tolist()[1:3] == [[0, 1], [1, 0]]
 
 
+@pytest.mark.parametrize("label_names", [(), ("pneumonia",)])
+@pytest.mark.parametrize("class_name", ["viral_pneumonia", "unlabelled"])
+def test_class_that_does_not_rule_out_another_is_refused(tmp_path, class_name, label_names):
+    path, embeddings = tmp_path / "a.npz", np.random.default_rng(0).normal(size=(3, 8))
+    np.savez(path, embeddings=embeddings, labels=[0, 1, 2], label_names=["normal", "pneumonia", class_name])
+    with pytest.raises(DataError, match=f"'{class_name}', which may or may not mean 'pneumonia'"):
+        check_source(path, create_options(label_names=label_names))
+
+
 def test_modality_of_a_dicom_file_overrides_the_column(tmp_path):
     for seed, (name, modality) in enumerate({"a": "DX", "b": "DX", "c": "CT"}.items()):
         (tmp_path / f"{name}.dcm").write_bytes(encode_dicom(draw_image(seed), Modality=modality))
@@ -709,6 +718,13 @@ def test_subsampled_cmyk_jpeg_has_pillows_pixels_unless_damaged(options):
     for damaged in (stream[:4096] + bytes(4096) + stream[8192:], stream[:2000] + stream[3000:], stream[:-100]):
         with pytest.raises(ImageError, match="Corrupt JPEG data"):
             decode_image(damaged, 96)
+
+
+def test_subsampled_cmyk_jpeg_with_a_short_restart_interval_is_refused():
+    stream = encode_cmyk_jpeg(restart_marker_rows=4)
+    end = stream.index(b"\xff\xd1")
+    with pytest.raises(ImageError, match="do not end with its last block"):
+        decode_image(stream[: end - 500] + stream[end:], 96)
 
 
 def test_subsampled_cmyk_jpeg_with_excess_data_is_refused():

@@ -13,7 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
-from padsum.datasets.names import normalize_name
+from padsum.datasets.label_cells import UNASSESSED_PATTERN
+from padsum.datasets.label_layouts import NO_FINDING_NAMES
+from padsum.datasets.names import find_related_names, normalize_name
 from padsum.datasets.pixels import MAX_PIXEL_COUNT
 from padsum.datasets.source import (
     LABEL_VALUES,
@@ -93,8 +95,10 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     stored_names: tuple[str, ...] = ()
     if "label_names" in keys:
         stored_names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
-    labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
-    names, labels = _select_labels(path, labels, stored_names, options.label_names)
+    all_labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
+    names, labels = _select_labels(path, all_labels, stored_names, options.label_names)
+    if all_labels.shape[1] > label_arrays[0].shape[1]:
+        _check_classes(path, names, names if len(names) == all_labels.shape[1] else stored_names)
     starts = np.cumsum([0, *counts])
 
     def iterate_items() -> Iterator[NDArray[Any]]:
@@ -220,6 +224,17 @@ def _select_labels(
     if not len(set(names)) == len(names) == label_count:
         raise DataError(f"{path} has {label_count} labels, which does not match the label names {list(names)}")
     return names, labels
+
+
+def _check_classes(path: Path, label_names: tuple[str, ...], class_names: tuple[str, ...]) -> None:
+    """A class index makes an image negative for all other classes, which a subtype or an unread image is not."""
+    for name in sorted(set(label_names) - NO_FINDING_NAMES):
+        others = set(class_names) - {name} - NO_FINDING_NAMES
+        if related := find_related_names(name, others, True).union(filter(UNASSESSED_PATTERN.fullmatch, others)):
+            raise DataError(
+                f"{path} has the class {min(related)!r}, which may or may not mean {name!r}; "
+                "instead of class indices, store one column per label, with 1, 0, and -1 for missing"
+            )
 
 
 def _choose_label_names(path: Path, label_count: int) -> tuple[str, ...]:

@@ -156,15 +156,18 @@ def _check_scan_length(segments: list[_Segment], scan_data: bytes) -> None:
         unit_count *= count
     data, end_marker, _ = scan_data.partition(_END_OF_IMAGE)
     restart_count = (unit_count - 1) // (int.from_bytes(headers.get(_RESTART_INTERVAL_MARKER, b"")) or unit_count)
-    parts = _MARKER_PATTERN.split(data := data.rstrip(b"\xff"))
-    if not end_marker or b"".join(parts[1::2]) != (_RESTART_MARKERS * restart_count)[:restart_count]:
+    parts = _MARKER_PATTERN.split(data + end_marker)
+    intervals, markers = [part.rstrip(b"\xff") for part in parts[:-1:2]], parts[1::2]
+    if b"".join(markers) != (_RESTART_MARKERS * restart_count)[:restart_count] + _END_OF_IMAGE[1:]:
         raise ValueError(f"Corrupt JPEG data: expected {restart_count} restart markers in order, and the end marker")
 
-    def reads_beyond(length: int) -> bool:
-        streams = (_join_stream(segments, data[:length].rstrip(b"\xff") + filler + end_marker) for filler in _FILLERS)
+    def reads_beyond(prefixes: list[bytes]) -> bool:
+        pairs = [(prefix.rstrip(b"\xff"), b"\xff" + marker) for prefix, marker in zip(prefixes, markers, strict=True)]
+        streams = (_join_stream(segments, b"".join(map(filler.join, pairs))) for filler in _FILLERS)
         return len({Image.open(io.BytesIO(stream), formats=("JPEG",)).tobytes() for stream in streams}) > 1
 
-    if reads_beyond(len(data)) or (len(parts[-1]) > _TAIL_LENGTH and not reads_beyond(len(data) - _TAIL_LENGTH)):
+    last_prefix = intervals[-1][:-_TAIL_LENGTH]
+    if reads_beyond(intervals) or (last_prefix and not reads_beyond([*intervals[:-1], last_prefix])):
         raise ValueError(f"Corrupt JPEG data: the scan's {len(data)} bytes do not end with its last block")
 
 

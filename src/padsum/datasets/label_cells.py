@@ -15,10 +15,10 @@ _CODES_BY_WORD: Final = {
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), BLANK),
     **dict.fromkeys(("missing", "unknown"), UNKNOWN),
 }
-# In a column of findings, these rule out no finding. Elsewhere they are text, so that a status column is no label.
-UNREAD_CELLS: Final = (
-    *("pending", "unread", "unlabeled", "unlabelled"),
-    *("not assessed", "not evaluated", "not labeled", "not labelled", "not read"),
+# A normalized name that rules out no finding: nobody has read the image, or the report gives no complete reading.
+UNASSESSED_PATTERN: Final = re.compile(
+    r"(un|not_(yet_)?|to_be_)(read|(assess|evaluat|labell?|annotat|report|review)ed)(_yet)?|(pending|awaiting)(_.+)?"
+    r"|.+_pending|to_?do|tbd|no_report|excluded?|un(readable|interpretable|changed)|non_?diagnostic|suboptimal(_study)?"
 )
 # A normalized phrase that names no finding, but denies the one beside it.
 NEGATION_PATTERN: Final = re.compile(

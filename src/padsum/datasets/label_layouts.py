@@ -1,9 +1,8 @@
 """Labels from the two layouts of a table: one column per label, or one column that names findings."""
 
-import difflib
 import re
 import unicodedata
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Final
@@ -17,16 +16,16 @@ from padsum.datasets.label_cells import (
     NEGATION_PATTERN,
     NEGATIVE,
     POSITIVE,
+    UNASSESSED_PATTERN,
     UNCERTAIN,
     UNKNOWN,
-    UNREAD_CELLS,
     is_list_literal,
     parse_code,
     split_findings,
 )
 from padsum.datasets.label_map import LabelMap
 from padsum.datasets.label_table import LabelTable
-from padsum.datasets.names import contains_name, get_name_key, is_negation, normalize_name, record_spelling
+from padsum.datasets.names import find_related_names, get_name_key, normalize_name, record_spelling
 from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
@@ -35,7 +34,6 @@ from padsum.formatting import format_names
 NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
 _DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
-_MIN_MISSPELLING_SIMILARITY: Final = 0.87  # "pneumonia" scores 0.89 with "pnuemonia" and 0.80 with "pneumonitis".
 _MAX_FINDING_COUNT: Final = 10_000
 _MAX_NAMES_IN_MESSAGE: Final = 30
 
@@ -84,7 +82,17 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
             record_spelling(spellings, name)
     except ValueError as error:
         raise table.create_error(table.header_line_number, str(error)) from None
-    sources_by_name = _select_sources(table, options.label_names, columns, table.columns, label_map, options, notes)
+    table_names = [name for index, name in enumerate(table.columns) if name and index != table.key_index]
+    if options.label_names and group_sources(columns, label_map).keys().isdisjoint(
+        map(get_name_key, options.label_names)
+    ):
+        # No cell would be read, so `options.absent` would decide every value.
+        raise DataError(
+            f"label {options.label_names[0]!r} never occurs in {table.path}, which has the columns "
+            f"{_format_list(table_names)}. Give it a column of 1 and 0, translate the name of such a column with "
+            "--label-map, or select a column that names findings with --findings-column"
+        )
+    sources_by_name = _select_sources(table, options.label_names, columns, table_names, label_map, options, notes)
     used_columns = sorted({column for sources in sources_by_name.values() for column in sources})
     indices = [table.columns.index(column) for column in used_columns]
     content, row_count = bytearray(), 0
@@ -101,8 +109,10 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
     codes = np.frombuffer(content, np.int8).reshape(row_count, len(indices))
     if not is_report_labeler:
         _check_negatives_are_explicit(table, used_columns, codes, options)
+    is_unread = ((codes == UNKNOWN) | ((codes == BLANK) & (policy.blank == "missing"))).all(axis=1)
     _apply_policy(codes, policy, notes)
     values = np.full((row_count, len(sources_by_name)), LABEL_VALUES[options.absent or "missing"], np.int8)
+    values[is_unread] = MISSING_LABEL
     for label_index, (name, sources) in enumerate(sources_by_name.items()):
         indices_by_reader = defaultdict(list)
         for source in sources:
@@ -127,7 +137,8 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
                 parsed_cells.append(_parse_findings(cell, spellings))
             except ValueError as error:
                 raise table.create_error(line_number, f"column {table.columns[column_index]!r} {error}") from None
-            if is_nih and (unknown := parsed_cells[-1][0].keys() - nih_names):
+            names = parsed_cells[-1][0].keys() - nih_names if is_nih else ()
+            if unknown := [name for name in names if not UNASSESSED_PATTERN.fullmatch(name)]:
                 raise table.create_error(line_number, f"{min(unknown)!r} is not one of the 14 NIH findings")
         cell_indices.append(indices_by_cell[cell])
 
@@ -135,37 +146,41 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     if len(findings) > _MAX_FINDING_COUNT:
         raise DataError(f"{table.path} names {len(findings)} findings; the limit is {_MAX_FINDING_COUNT}")
     selected_names = options.label_names or (NIH_LABEL_NAMES if is_nih and not label_map.labels_by_source else ())
-    findings -= {name for name in NO_FINDING_NAMES if name not in selected_names and not label_map.find_source(name)}
+    unassessed = {
+        name
+        for name in filter(UNASSESSED_PATTERN.fullmatch, findings)
+        if not (label_map.find_source(name) and label_map.get_labels(name))
+    }
+    findings -= {name for name in NO_FINDING_NAMES | unassessed if not label_map.find_source(name)} - {*selected_names}
     notes: list[str] = []
     sources_by_name = _select_sources(table, selected_names, sorted(findings), findings, label_map, options, notes)
-    _check_unused_findings(table, findings, sources_by_name, label_map, notes)
 
     label_indices_by_finding = defaultdict(list)
     for label_index, sources in enumerate(sources_by_name.values()):
         for source in sources:
             label_indices_by_finding[source].append(label_index)
+    label_names = tuple(sources_by_name)
     cell_values = np.empty((len(parsed_cells), len(sources_by_name)), np.int8)
     for row, (codes, unlisted_code) in zip(cell_values, parsed_cells, strict=True):
-        row[:] = unlisted_code
+        row[:] = unlisted_code if unassessed.isdisjoint(codes) else UNKNOWN
+        row[[index for name in codes for index in label_map.find_unassessed(name, label_names)]] = UNKNOWN
         for finding in sorted(codes, key=codes.__getitem__, reverse=True):  # POSITIVE overwrites UNCERTAIN.
             row[label_indices_by_finding[finding]] = codes[finding]
     if options.absent == "missing":
         cell_values[:, [not sources for sources in sources_by_name.values()]] = MISSING_LABEL
+    row_counts = np.bincount(np.array(cell_indices, np.intp)).tolist()
+    readings = zip((codes.keys() - NO_FINDING_NAMES for codes, _ in parsed_cells), cell_values, row_counts, strict=True)
+    _check_negative_findings(table, readings, sources_by_name, label_map, notes)
     values, policy = cell_values[cell_indices], options.create_policy("missing")
     _apply_policy(values, policy, notes)
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
-    return Labels(tuple(sources_by_name), values, policy, notes, None if has_lists else is_normal)
+    return Labels(label_names, values, policy, notes, None if has_lists else is_normal)
 
 
 def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:
     """Return the code of each listed finding, and the code of all others."""
-    if (code := UNKNOWN if cell.casefold() in UNREAD_CELLS else parse_code(cell)) not in (
-        None,
-        POSITIVE,
-        NEGATIVE,
-        UNCERTAIN,
-    ):
+    if (code := parse_code(cell)) in (BLANK, UNKNOWN):
         return {}, code
     names = set(map(normalize_name, split_findings(cell)))
     negations = set(filter(NEGATION_PATTERN.fullmatch, names))
@@ -180,7 +195,7 @@ def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int
         record_spelling(spellings, text)
         name = normalize_name(text)
         codes[name] = UNCERTAIN if "?" in text and codes.get(name) != POSITIVE else POSITIVE
-    if not codes and not is_list_literal(cell):
+    if not codes and cell.replace(" ", "") != "[]":  # An empty list is a reading, but a list of empty text is none.
         return {}, BLANK
     if findings := {name: code for name, code in codes.items() if name not in NO_FINDING_NAMES}:
         return findings, NEGATIVE
@@ -209,52 +224,70 @@ def _select_sources(
             f"{table.path} has {len(names)} labels; expected 1 to {MAX_LABEL_COUNT}. A label is a column of 1 and 0, "
             "or a name in a column of findings (--findings-column); --label selects among them"
         )
+    if unknown_keys := label_map.list_unassessed_keys() - set(map(get_name_key, (*all_names, *names))):
+        raise DataError(
+            f"{options.label_map_path} has '{min(unknown_keys)}?', but the labels are {_format_list(all_names)}"
+        )
     sources_by_key = group_sources(sources, label_map)
     sources_by_name = {name: sources_by_key[get_name_key(name)] for name in names}
     absent_names = [name for name in names if not sources_by_name[name]]
     if options.absent is None and absent_names:
         raise DataError(
-            f"label {absent_names[0]!r} never occurs in {table.path}, which has {_format_list(sources)}. Translate "
-            "names with --label-map, or pass --absent negative (no case here) or --absent missing (not assessed)"
+            f"label {absent_names[0]!r} never occurs in {table.path}, which has {_format_list(table_names)}. "
+            "Translate names with --label-map. If none of them means it, pass --absent negative (no case here) or "
+            "--absent missing (not assessed)"
         )
     used_names = set[str]().union(*sources_by_name.values())
     unused_names = sorted(name for name in table_names if name not in used_names and not label_map.find_source(name))
-    _check_spelling(table, absent_names, unused_names, is_symmetric=True)
-    if unused_sources := label_map.labels_by_source.keys() - map(label_map.find_source, sources):
-        _check_spelling(
-            table,
-            sorted(unused_sources),
-            [name for name in sources if not label_map.find_source(name) and name not in label_map.list_labels()],
-        )
+    _refuse_related_names(table, {name: find_related_names(name, unused_names, True) for name in absent_names})
+    if unused_sources := label_map.labels_by_source.keys() - map(label_map.find_source, (*sources, *table.columns)):
+        others = {name for name in sources if not label_map.find_source(name)} - label_map.list_labels()
+        _refuse_related_names(table, {name: find_related_names(name, others) for name in sorted(unused_sources)})
         notes.append(f"These sources of --label-map never occur: {_format_list(unused_sources)}.")
     return sources_by_name
 
 
-def _check_unused_findings(
-    table: LabelTable, findings: set[str], sources_by_name: dict[str, list[str]], label_map: LabelMap, notes: list[str]
+def _check_negative_findings(
+    table: LabelTable,
+    readings: Iterable[tuple[set[str], NDArray[np.int8], int]],
+    sources_by_name: dict[str, list[str]],
+    label_map: LabelMap,
+    notes: list[str],
 ) -> None:
-    """A variant of a label's name would silently make its images negative for that label."""
-    used_names = set(sources_by_name).union(*sources_by_name.values())
-    undecided = {name for name in findings if not label_map.find_source(name)}
-    if unused := undecided - used_names:
-        _check_spelling(table, sorted(used_names - NO_FINDING_NAMES), sorted(unused))
-        notes.append(f"These findings are not among the labels: {_format_list(unused)}.")
+    """Refuse a finding that counts as negative for a related label, and list those that count only as negative.
+
+    `readings` has the findings, the label codes and the row count of each distinct cell.
+    """
+    is_negative: dict[str, NDArray[np.bool_]] = defaultdict(lambda: np.zeros(len(sources_by_name), bool))
+    row_counts: Counter[str] = Counter()
+    for findings, codes, row_count in readings:
+        for finding in findings if (mask := codes == NEGATIVE).any() else ():
+            is_negative[finding] |= mask
+            row_counts[finding] += row_count
+    undecided = [finding for finding in is_negative if not label_map.find_source(finding)]
+    related_names: dict[str, set[str]] = defaultdict(set)
+    for index, (label, sources) in enumerate(sources_by_name.items()):
+        negatives = [finding for finding in undecided if is_negative[finding][index]]
+        for name in {label, *sources} - NO_FINDING_NAMES:
+            related_names[label] |= find_related_names(name, negatives, includes_parents=name == label)
+    _refuse_related_names(table, related_names)
+    if unused := sorted(row_counts.keys() - set[str]().union(*sources_by_name.values())):
+        notes.append(
+            "These findings are not among the labels, and count as negative unless --label-map marks them as "
+            f"'not assessed': {', '.join(f'{name} ({row_counts[name]})' for name in unused)}."
+        )
 
 
-def _check_spelling(table: LabelTable, names: list[str], other_names: list[str], is_symmetric: bool = False) -> None:
-    """Refuse `other_names` that resemble or contain one of `names` or, with `is_symmetric`, are part of one."""
-    for name in names:
-        candidates = [other for other in other_names if other and not is_negation(other, name)]
-        matches = {
-            other
-            for other in candidates
-            if contains_name(other, name) or (is_symmetric and f"_{other}_" in f"_{name}_")
-        }
-        if matches := matches.union(difflib.get_close_matches(name, candidates, cutoff=_MIN_MISSPELLING_SIMILARITY)):
-            raise DataError(
-                f"{table.path} has {_format_list(matches)}, which may or may not mean {name!r}. In the file of "
-                "--label-map, give each its label, or an empty label to ignore it"
-            )
+def _refuse_related_names(table: LabelTable, related_names: dict[str, set[str]]) -> None:
+    if not (conflicts := [(name, others) for name, others in related_names.items() if others]):
+        return
+    descriptions = [f"{_format_list(others)}, which may or may not mean {name!r}" for name, others in conflicts]
+    name, other = conflicts[0][0], min(conflicts[0][1])
+    raise DataError(
+        f"{table.path} has {'; and '.join(descriptions[:_MAX_NAMES_IN_MESSAGE])}. In the file of --label-map, below "
+        f"the header `source,label`, give each one row per label: `{other},{name}` if it means that label, "
+        f"`{other},{name}?` if it may, and `{other},{other}` to keep it as a label. `{other},` ignores it"
+    )
 
 
 def _check_negatives_are_explicit(

@@ -4,11 +4,15 @@ import re
 from functools import lru_cache
 from typing import Final
 
+import numpy as np
+
 from padsum.datasets.dataset import DataError
 from padsum.datasets.label_cells import (
+    BLANK,
     NEGATION_PATTERN,
     NEGATIVE,
     POSITIVE,
+    UNKNOWN,
     is_list_literal,
     parse_code,
     split_findings,
@@ -64,7 +68,18 @@ _ANNOTATED_VALUE_PATTERN: Final = re.compile(r"[01]([.,]0*)? +\D+")  # Such as "
 
 def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     """Without `options.label_names`, labels are in NIH order for that layout and otherwise sorted by name."""
-    names, label_map = options.label_names, read_label_map(options.label_map_path)
+    label_map = read_label_map(options.label_map_path)
+    labels = _read_layout(table, label_map, options)
+    for index, column in enumerate(table.columns):
+        if label_indices := label_map.find_unassessed(column, labels.names):
+            for (_, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+                if parse_code(cells[index]) not in (NEGATIVE, BLANK):
+                    values[label_indices] = np.where(values[label_indices] == POSITIVE, POSITIVE, UNKNOWN)
+    return labels
+
+
+def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions) -> Labels:
+    names = options.label_names
     if options.findings_column:
         return _read_findings(table, table.get_column_index(options.findings_column), label_map, options)
     all_columns = [column for index, column in enumerate(table.columns) if column and index != table.key_index]
@@ -72,6 +87,7 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     if names and all(get_name_key(name) in columns_by_key for name in names):
         return read_label_columns(table, all_columns, label_map, options)
     binary_columns, text_columns, empty_columns = _classify_columns(table, options)
+    binary_columns = list(filter(label_map.get_labels, binary_columns))
     if (finding_index := _choose_finding_column(table, binary_columns, text_columns, bool(names))) is not None:
         labels = _read_findings(table, finding_index, label_map, options)
         other_columns = [name for name in text_columns if name not in (table.columns[finding_index], _SENTENCE_COLUMN)]
@@ -82,9 +98,9 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
         return read_label_columns(table, [names[0]], label_map, options)
     columns = binary_columns + empty_columns if binary_columns or names else []
-    if columns and not names:
+    if columns or names:
         # Reading a column that is named after a finding reports its first invalid cell.
-        finding_keys = {*map(get_name_key, NIH_LABEL_NAMES), *label_map.sources_by_key}
+        finding_keys = {*map(get_name_key, () if names else NIH_LABEL_NAMES), *label_map.sources_by_key}
         columns += [
             column for column in text_columns if get_name_key(column) in finding_keys and label_map.get_labels(column)
         ]
@@ -95,12 +111,13 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
 
 
 def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
-    """Read a column of findings, which must name every case in a selected label's own column of 1 and 0."""
+    """Read a column of findings, which must agree with each label's own column of 1 and 0."""
     labels = read_finding_lists(table, column_index, label_map, options)
     pairs = [
         (label_index, index)
-        for label_index, name in enumerate(options.label_names)
+        for label_index, name in enumerate(labels.names)
         for index, column in enumerate(table.columns)
+        if index != table.key_index
         if any(contains_name(item, name) and not is_negation(item, name) for item in label_map.get_labels(column))
         if not (options.findings_column and POSITIVE in labels.values[:, label_index])
     ]
@@ -110,13 +127,16 @@ def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, op
     rows = list(zip(table.iterate_rows(), labels.values, strict=True))
     for label_index, index in pairs:
         positive_keys = {cells[table.key_index] for (_, cells), values in rows if values[label_index] == POSITIVE}
+        name, column = labels.names[label_index], table.columns[index]
         for (line_number, cells), _ in rows:
-            if parse_code(cells[index]) == POSITIVE and cells[table.key_index] not in positive_keys:
+            is_named, code = cells[table.key_index] in positive_keys, parse_code(cells[index])
+            # Under another name, a column may hold only a subtype, whose 0 contradicts nothing.
+            if (code == NEGATIVE and get_name_key(column) == get_name_key(name)) if is_named else code == POSITIVE:
                 raise table.create_error(
                     line_number,
-                    f"column {table.columns[index]!r} has {cells[index]!r}, but column "
-                    f"{table.columns[column_index]!r} does not name it; "
-                    "give each label a column of 1 and 0, or if that column is unrelated, "
+                    f"column {column!r} has {cells[index]!r}, but column {table.columns[column_index]!r} "
+                    f"{'names' if is_named else 'does not name'} it. To read only columns of 1 and 0, select them as "
+                    f"in --label {column}; to ignore this one, "
                     + (
                         f"pass --findings-column {table.columns[column_index]}"
                         if positive_keys
