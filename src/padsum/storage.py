@@ -20,7 +20,7 @@ from typing import TypeVar
 
 import msgspec
 
-from padsum.errors import PadsumError
+from padsum.errors import ConfigError, PadsumError
 
 TEMPORARY_PREFIX = ".padsum-"
 TEMPORARY_SUFFIX = ".tmp"
@@ -39,6 +39,17 @@ class FileReadError(OSError):
 
     def __str__(self) -> str:
         return f"cannot read {self.path}: {self.strerror}"
+
+
+class ConfigReadError(FileReadError, PadsumError):
+    """An I/O error in a configuration file or a bundle."""
+
+
+def convert_read_error(path: Path, error: OSError) -> PadsumError:
+    """Only a wrong path or permission is a ConfigError. After an I/O error a supervisor has to restart the daemon."""
+    if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EACCES):
+        return ConfigError(f"{path}: {error.strerror}")
+    return ConfigReadError(path, error)
 
 
 @contextmanager

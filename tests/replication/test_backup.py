@@ -19,7 +19,6 @@ from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.requests import GetRounds, QueryRemainingLog
 from padsum.coordinator.retention import complete_prunes
 from padsum.coordinator.round_log import RoundStore
-from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.operations.backup import (
@@ -37,10 +36,11 @@ from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
 from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, RoundSaved, TermStarted
 from padsum.protocol.signing import compute_digest
-from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
+from padsum.replication.errors import DiskReadError, DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
 from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.transfer import copy_log
+from padsum.storage import FileReadError
 from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import append_entries, invert_bytes
 from tests.support.aggregates import build_aggregate
@@ -546,7 +546,9 @@ async def test_read_error_in_a_backup_fails_the_command_and_changes_nothing(clus
 
     with fail_reads(pattern):
         for command in (create_backup(operator, backup_directory), restore_backup(config, backup_directory)):
-            with pytest.raises(PadsumError, match=f"cannot read {backup_directory}.*Input/output error"):
+            with pytest.raises(
+                (DiskReadError, FileReadError), match=f"cannot read {backup_directory}.*Input/output error"
+            ):
                 await command
 
     assert read_tree(backup_directory) == expected_files

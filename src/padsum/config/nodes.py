@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
 from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId, choose_hub_end_id
-from padsum.config.toml import build_table, convert_read_error, convert_table, encode_table, read_table
+from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.settings import LearningSettings
@@ -25,7 +25,7 @@ from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_rea
 from padsum.protocol.roster import Member, Roster, SignedRoster, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
-from padsum.storage import path_exists, read_if_exists
+from padsum.storage import convert_read_error, path_exists, read_if_exists
 from padsum.transport.pem import describe_expiry, format_time, read_certificate, read_private_key
 from padsum.transport.tls import Credentials, Identity, Role
 

@@ -1,7 +1,6 @@
 """Conversion between TOML files and Structs, with errors that name the key and its value."""
 
 import difflib
-import errno
 import json
 import math
 import re
@@ -16,7 +15,7 @@ from msgspec import inspect
 
 from padsum.config.address import Address, parse_address
 from padsum.errors import ConfigError, PadsumError
-from padsum.storage import FileReadError
+from padsum.storage import convert_read_error
 
 MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
 # The keys inside this table belong to a plug-in, so none of its values is converted to or from an Address.
@@ -27,13 +26,6 @@ _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
 
 T = TypeVar("T")
 Table = dict[str, Any]
-
-
-def convert_read_error(path: Path, error: OSError) -> Exception:
-    """Only a wrong path or permission is a ConfigError. After an I/O error a supervisor has to restart the daemon."""
-    if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EACCES):
-        return ConfigError(f"{path}: {error.strerror}")
-    return FileReadError(path, error)
 
 
 def read_table(path: Path) -> Table:

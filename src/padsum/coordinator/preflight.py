@@ -20,7 +20,7 @@ async def check_restart(config: CoordinatorConfig) -> None:
 
 def _find_moved_port(running: CoordinatorConfig) -> str | None:
     # The installed program may be newer than this one, so it judges a file that this one cannot read.
-    with contextlib.suppress(ConfigError):
+    with contextlib.suppress(ConfigError, OSError):
         edited = load_coordinator_config(running.bundle_directory)
         for key, old, new in (
             ("listen_address", running.listen_address, edited.listen_address),

@@ -13,7 +13,7 @@ from padsum.key_server.links import LinkTable
 from padsum.key_server.membership import Membership
 from padsum.key_server.service import KeyService
 from padsum.protocol.key_messages import KeyProblemCause
-from padsum.storage import lock_directory
+from padsum.storage import lock_directory, path_exists
 from padsum.transport.http import serve_application
 from padsum.transport.pem import describe_expiry, read_certificate
 from padsum.transport.tls import create_server_context
@@ -25,7 +25,7 @@ def create_link_table(config: KeyServerConfig) -> LinkTable:
     """Return the links of `config`. Only the first start fills the pools to `initial_age_s`: a restart adds no key."""
     links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id)
     links.set_hospitals(read_latest_roster(config).roster.hospital_ids)
-    if not (config.data_directory / ROSTER_FILE_NAME).exists():
+    if not path_exists(config.data_directory / ROSTER_FILE_NAME):
         links.reset_pools(config.supply.initial_age_s)
     return links
 
@@ -34,7 +34,7 @@ def _list_warnings(config: KeyServerConfig, observer: Observer) -> dict[str, str
     warnings: dict[str, str] = {}
     try:
         expiry = describe_expiry(read_certificate(config.credentials.certificate_path).not_valid_after_utc)
-    except ConfigError as error:
+    except (ConfigError, OSError) as error:
         expiry = str(error)
     if expiry:
         warnings[KeyProblemCause.CERTIFICATE_EXPIRY] = expiry
@@ -68,6 +68,7 @@ async def run_key_server(
                 while True:
                     observer.record(KeyTotals(*service.links.get_totals()))
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                    membership.writer.schedule_write(membership.signed_roster)  # Repeats a failed write.
                     service.copies.void_overdue(service.links.clock())
                     service.plan_draws.remove_expired(service.links.clock())
             except asyncio.CancelledError:

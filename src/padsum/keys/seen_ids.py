@@ -16,7 +16,14 @@ from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
 from padsum.keys.wire import split_key_ids
-from padsum.storage import append_durably, create_directory, remove_temporary_files, write_durably
+from padsum.storage import (
+    append_durably,
+    create_directory,
+    list_directory,
+    path_exists,
+    remove_temporary_files,
+    write_durably,
+)
 from padsum.tasks import wait_for_event
 
 # Version 2 appends fingerprints in the order of their arrival. Version 1 kept them sorted, and is only read.
@@ -63,7 +70,7 @@ class SeenKeyIds:
         self._write_task: asyncio.Task[None] | None = None
         self._has_urgent_ids = asyncio.Event()
         remove_temporary_files(directory)
-        self._segments = [_read_segment(path) for path in sorted(directory.glob("*.ids"))]
+        self._segments = [_read_segment(path) for path in list_directory(directory, "*.ids")]
 
     async def admit_keys(self, peer_id: int, key_ids: bytes, is_urgent: bool = True) -> bool:
         """Record the IDs durably, and return whether all were new. Raise OSError if the disk fails."""
@@ -111,7 +118,7 @@ class SeenKeyIds:
                 last is not None
                 and last.is_appendable
                 and len(last.fingerprints) < self._segment_id_count
-                and last.path.exists()
+                and path_exists(last.path)
             ):
                 free_count = self._segment_id_count - len(last.fingerprints)
                 _extend_segment(last, fingerprints[:free_count])

@@ -172,7 +172,7 @@ async def _maintain_bundle(config: NodeConfig) -> None:
             expires_at = check_credentials(config)
             if warning := describe_expiry(expires_at):
                 logger.warning(warning, extra={"expires_at": expires_at.isoformat()})
-        except ConfigError as error:
+        except (ConfigError, OSError) as error:
             logger.error("%s", error)
         if config.audit_retention_days is not None:
             await asyncio.to_thread(delete_old_audit_files, config.audit_directory, config.audit_retention_days)

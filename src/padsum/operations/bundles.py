@@ -36,6 +36,7 @@ from padsum.operations.transaction import Transaction
 from padsum.protocol.operators import compute_public_key_digest
 from padsum.protocol.roster import Member, SignedRoster, derive_etcd_serial
 from padsum.protocol.signing import Signer, generate_signing_key
+from padsum.storage import path_exists
 from padsum.transport.pem import PrivateKey
 from padsum.transport.tls import Identity
 
@@ -235,7 +236,7 @@ def write_bundle(
     write_file(directory / ROSTER_FILE_NAME, msgspec.json.encode(config.signed_roster))
     if isinstance(config, HospitalConfig | CoordinatorConfig) and keys.signing_key is not None:
         write_file(directory / SIGNING_KEY_FILE_NAME, keys.signing_key.hex().encode())
-    if (directory / CONFIG_FILE_NAME).exists():
+    if path_exists(directory / CONFIG_FILE_NAME):
         return
     if isinstance(config, CoordinatorConfig | OperatorConfig):
         write_file(directory / DASHBOARD_TOKEN_FILE_NAME, authority.dashboard_token.encode())

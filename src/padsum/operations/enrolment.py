@@ -19,7 +19,7 @@ from padsum.operations.certificates import encode_pem, encode_private_key, gener
 from padsum.operations.limits import Limits, read_accepted_limits, write_limits
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.signing import Signer, generate_signing_key
-from padsum.storage import create_directory
+from padsum.storage import create_directory, path_exists
 from padsum.transport.pem import read_certificate
 
 REQUEST_FILE_NAME = "request.pem"
@@ -46,17 +46,17 @@ def create_request(bundle_directory: Path) -> Path:
     """
     create_directory(bundle_directory, parent_mode=0o777)
     with open_transaction(bundle_directory) as transaction:
-        is_replacement = (bundle_directory / CONFIG_FILE_NAME).exists()
+        is_replacement = path_exists(bundle_directory / CONFIG_FILE_NAME)
         directory = bundle_directory / PENDING_DIRECTORY_NAME if is_replacement else bundle_directory
         request_path, signing_key_path = directory / REQUEST_FILE_NAME, bundle_directory / SIGNING_KEY_FILE_NAME
         if is_replacement:
             installed_key = read_certificate(
                 get_credentials(bundle_directory / TLS_DIRECTORY_NAME).certificate_path
             ).public_key()
-            if not request_path.exists() or read_request(request_path).tls_key == installed_key:
+            if not path_exists(request_path) or read_request(request_path).tls_key == installed_key:
                 _write_request(transaction, directory)
-        elif not request_path.exists():
-            for path in filter(Path.exists, (bundle_directory / TLS_DIRECTORY_NAME, signing_key_path)):
+        elif not path_exists(request_path):
+            for path in filter(path_exists, (bundle_directory / TLS_DIRECTORY_NAME, signing_key_path)):
                 raise PadsumError(f"{path} exists, and a private key is never overwritten; choose another directory")
             _write_request(transaction, directory)
             write_limits(transaction, bundle_directory, read_accepted_limits(bundle_directory) or Limits())

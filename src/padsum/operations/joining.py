@@ -30,6 +30,7 @@ from padsum.operations.site import write_settings
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.signing import compute_digest
+from padsum.storage import path_exists
 from padsum.transport.pem import read_certificate, read_private_key
 
 DATASET_DIRECTORY_NAME = "dataset"
@@ -60,7 +61,7 @@ def join_federation(
     with open_transaction(bundle_directory) as transaction:
         write_settings(transaction, bundle_directory, site_settings or {})
         kept_paths = []
-        if (bundle_directory / CONFIG_FILE_NAME).exists():
+        if path_exists(bundle_directory / CONFIG_FILE_NAME):
             current = load_node_config(bundle_directory, NodeConfig)
             _check_replacement(current, received, data_directory)
             kept_paths = _list_kept_paths(current, received)
@@ -92,7 +93,7 @@ def _find_key_directory(bundle_directory: Path, received: NodeConfig) -> Path:
     public_key = read_certificate(received.credentials.certificate_path).public_key()
     for directory in (bundle_directory, bundle_directory / PENDING_DIRECTORY_NAME):
         path = get_credentials(directory / TLS_DIRECTORY_NAME).private_key_path
-        if path.exists() and read_private_key(path).public_key() == public_key:
+        if path_exists(path) and read_private_key(path).public_key() == public_key:
             return directory
     raise ConfigError(
         f"{received.bundle_directory} certifies no key in {bundle_directory}: "
@@ -125,11 +126,11 @@ def _list_kept_paths(current: NodeConfig, received: NodeConfig) -> list[Path]:
     """Return the installed files that the received ones must not replace. A missing or damaged one is replaced."""
     kept_paths = []
     if isinstance(current, CoordinatorConfig | OperatorConfig):
-        with contextlib.suppress(ConfigError, OSError):
+        with contextlib.suppress(ConfigError):
             current.load_dashboard_token()
             kept_paths.append(current.bundle_directory / DASHBOARD_TOKEN_FILE_NAME)
     for paths, received_paths in zip(list_credentials(current), list_credentials(received), strict=True):
-        with contextlib.suppress(ConfigError, OSError):
+        with contextlib.suppress(ConfigError):
             installed, offered = map(read_certificate, (paths.certificate_path, received_paths.certificate_path))
             is_later = installed.not_valid_before_utc > offered.not_valid_before_utc
             if is_later and installed.public_key() == offered.public_key():

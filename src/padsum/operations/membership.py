@@ -46,6 +46,7 @@ from padsum.operations.transaction import Transaction
 from padsum.operations.unfinished import MemberSpec, ReplacementSpec, find_addition, record_addition
 from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, compute_public_key_digest
 from padsum.protocol.roster import IssuedKey, Member, Roster, compute_name_digest
+from padsum.storage import path_exists
 from padsum.transport.tls import Identity, parse_identity
 
 
@@ -206,7 +207,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
             transaction, roster, _describe_key(str(identity), keys, is_read_only)
         )
         config = build_node_config(authority, signed_roster, identity)
-        if (config.bundle_directory / CONFIG_FILE_NAME).exists():
+        if path_exists(config.bundle_directory / CONFIG_FILE_NAME):
             config = replace(load_node_config(config.bundle_directory, NodeConfig), signed_roster=config.signed_roster)
         write_bundle(transaction, authority, config, keys, is_read_only=is_read_only)
         if replacement is not None:
@@ -303,7 +304,7 @@ def _describe_key(name: str, keys: NodeKeys, is_read_only: bool = False) -> Issu
 def _write_new_bundle(
     transaction: Transaction, authority: Authority, config: NodeConfig, keys: NodeKeys, spec: MemberSpec
 ) -> None:
-    if config.bundle_directory.exists():
+    if path_exists(config.bundle_directory):
         raise ConfigError(f"{config.bundle_directory} exists although {config.name} is no member; move it away")
     write_bundle(transaction, authority, config, keys, is_read_only=isinstance(spec, OperatorSpec) and spec.read_only)
     record_addition(transaction, authority, spec, config)

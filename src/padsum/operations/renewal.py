@@ -23,6 +23,7 @@ from padsum.operations.certificates import encode_pem, list_certified_hosts
 from padsum.operations.transaction import open_transaction
 from padsum.protocol.operators import get_common_name
 from padsum.protocol.roster import Roster
+from padsum.storage import path_exists
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
 from padsum.transport.tls import Credentials
 
@@ -78,11 +79,11 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
     """
     configs = []
     for node_name in node_names:
-        if (authority.directory.parent / node_name / CONFIG_FILE_NAME).exists():
+        if path_exists(authority.directory.parent / node_name / CONFIG_FILE_NAME):
             config = load_node_config(authority.directory.parent / node_name, NodeConfig)
             renewed_path, key_path = get_renewed_path(authority, node_name), config.credentials.private_key_path
             if (
-                key_path.exists()
+                path_exists(key_path)
                 and read_private_key(key_path).public_key() == read_certificate(renewed_path).public_key()
             ):
                 install_certificates(config, renewed_path)
@@ -149,7 +150,7 @@ def check_certificate(certificate: x509.Certificate, path: Path, credentials: Cr
 
 def check_credentials(config: NodeConfig) -> datetime:
     """Check every certificate of a bundle, and return the earliest expiry time."""
-    if not (key_path := config.credentials.private_key_path).exists():
+    if not path_exists(key_path := config.credentials.private_key_path):
         raise ConfigError(
             f"{key_path} does not exist; if {config.name} was enrolled by request, "
             "pass this bundle to `padsum join` at the site"

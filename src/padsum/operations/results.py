@@ -22,6 +22,7 @@ from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
 from padsum.operations.client import OperatorClient
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.aggregate import decode_aggregate
+from padsum.storage import path_exists
 
 ResultSource = OperatorClient | Archive | SiteResults
 
@@ -29,7 +30,7 @@ ResultSource = OperatorClient | Archive | SiteResults
 @contextlib.asynccontextmanager
 async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
     """`directory` is a backup, an operator's or a hospital's bundle, or holds a federation's bundles."""
-    if (directory / MANIFEST_FILE_NAME).exists():
+    if path_exists(directory / MANIFEST_FILE_NAME):
         backup = BackupLog(directory)
         await backup.check_last_entry(may_be_unreadable=True)
         yield BackupArchive(backup)

@@ -13,7 +13,14 @@ from pathlib import Path
 
 from padsum.config.nodes import check_bundle_owner
 from padsum.errors import ConfigError, PadsumError
-from padsum.storage import TEMPORARY_PREFIX, TEMPORARY_SUFFIX, hold_lock, merge_directory, sync_directory
+from padsum.storage import (
+    TEMPORARY_PREFIX,
+    TEMPORARY_SUFFIX,
+    hold_lock,
+    merge_directory,
+    path_exists,
+    sync_directory,
+)
 
 STAGING_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction{TEMPORARY_SUFFIX}"
 COMMITTED_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction"
@@ -37,7 +44,9 @@ class Transaction:
     def commit(self) -> None:
         for parent in sorted({self._directory / parent for path in self._files for parent in path.parents}):
             # After the commit point, such a directory would block this and every later command.
-            if parent.exists() and not (parent.is_dir() and os.access(parent, os.W_OK | os.X_OK, effective_ids=True)):
+            if path_exists(parent) and not (
+                parent.is_dir() and os.access(parent, os.W_OK | os.X_OK, effective_ids=True)
+            ):
                 raise ConfigError(f"{parent} is not a directory that uid={os.geteuid()} may write to")
         staging_directory = self._directory / STAGING_DIRECTORY_NAME
         try:
@@ -105,13 +114,16 @@ def open_transaction(directory: Path, owner_path: Path | None = None) -> Iterato
 
 def complete_transaction(directory: Path) -> None:
     """Complete a transaction that was interrupted after its commit point. This needs no free space."""
-    if (directory / COMMITTED_DIRECTORY_NAME).exists():
+    if path_exists(directory / COMMITTED_DIRECTORY_NAME):
         with hold_lock(directory):
             _move_committed_files(directory)
 
 
 def _move_committed_files(directory: Path) -> None:
-    if (committed_directory := directory / COMMITTED_DIRECTORY_NAME).exists() and not committed_directory.is_symlink():
+    if (
+        path_exists(committed_directory := directory / COMMITTED_DIRECTORY_NAME)
+        and not committed_directory.is_symlink()
+    ):
         with _act_as_owner(committed_directory):
             merge_directory(committed_directory, directory)
 

@@ -15,7 +15,13 @@ from padsum.operations.bundles import build_node_config
 from padsum.operations.enrolment import read_request
 from padsum.operations.transaction import Transaction
 from padsum.protocol.signing import compute_digest
-from padsum.storage import decode_with_checksum, encode_with_checksum, hold_lock, sync_directory
+from padsum.storage import (
+    decode_with_checksum,
+    encode_with_checksum,
+    hold_lock,
+    path_exists,
+    sync_directory,
+)
 from padsum.transport.tls import parse_identity
 
 ADDITION_FILE_NAME = "unfinished-addition.json"
@@ -66,7 +72,7 @@ def run_addition(authority: Authority) -> Iterator[None]:
 
 
 def finish_addition(authority: Authority) -> None:
-    if (path := authority.directory / ADDITION_FILE_NAME).exists():
+    if path_exists(path := authority.directory / ADDITION_FILE_NAME):
         path.unlink(missing_ok=True)
         sync_directory(authority.directory)
 

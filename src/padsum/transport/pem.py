@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.errors import ConfigError
+from padsum.storage import convert_read_error
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 
@@ -20,7 +21,7 @@ def read_private_key(path: Path) -> PrivateKey:
     try:
         private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise convert_read_error(path, error) from None
     except (ValueError, TypeError, UnsupportedAlgorithm) as error:
         raise ConfigError(f"{path} is not an unencrypted PEM private key") from error
     if not isinstance(private_key, PrivateKey):
@@ -36,7 +37,7 @@ def read_certificates(path: Path) -> list[x509.Certificate]:
     try:
         return x509.load_pem_x509_certificates(path.read_bytes())
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise convert_read_error(path, error) from None
     except ValueError as error:
         raise ConfigError(f"{path} is not a PEM certificate") from error
 

@@ -121,7 +121,7 @@ class _RenewingContext(ssl.SSLContext):
                 _check_pinned_key(self._credentials.certificate_path)
                 self.set_credentials(self._credentials)
                 logger.info("loaded the renewed certificate=%s", self._credentials.certificate_path)
-            except ConfigError as error:
+            except (ConfigError, OSError) as error:
                 logger.warning("keeping the previous certificate: %s", error)
         session = cast(Session, super().wrap_bio(incoming, *arguments, **options))
         session.incoming = incoming
