@@ -374,3 +374,21 @@ def test_p4_rounds_are_saved_out_of_order(history):
     log = history.events["coordinator-0"]
     log.append(log.pop(history.find_event("coordinator-0", events.RoundSaveCommitted, round_id=4)[0]))
     assert_violation(history, "P4", "saved round_id=4 after round_id=5")
+
+
+def test_p1_plan_accepted_twice(history):
+    index, plan = history.find_event("hospital-4", events.PlanAccepted, **ROUND_2)
+    history.events["hospital-4"].insert(index, plan)
+    assert_violation(history, "P1", "hospital-4 accepted round_id=2 twice")
+
+
+def test_p1_plan_accepted_below_the_version(history):
+    index, plan = history.find_event("hospital-4", events.PlanAccepted, **ROUND_2)
+    history.events["hospital-4"].insert(index, replace(plan, round_id=0))
+    assert_violation(history, "P1", "hospital-4 accepted round_id=0 at version round_id=1")
+
+
+def test_plans_may_arrive_out_of_order(history):
+    index, plan = history.find_event("hospital-4", events.PlanAccepted, **ROUND_2)
+    history.events["hospital-4"].insert(index, replace(plan, round_id=90))
+    assert history.verify().violations == []

@@ -1,6 +1,7 @@
 """One pass over each node's events: checks what that log alone decides, and collects the rest as Facts."""
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from itertools import repeat
 from typing import NamedTuple
@@ -130,7 +131,8 @@ class _HospitalScanner(_Scanner):
         self._last_plan: events.PlanAccepted | None = None
         # These belong to one process, or to the part of its log since events went missing.
         self._is_whole_process = False
-        self._accepted_round_ids: list[int] = []
+        self._accepted_round_ids: set[int] = set()
+        self._recent_round_ids: deque[int] = deque(maxlen=MAX_PLANS_WHILE_ACTIVE)
         self._held_pads: dict[int, dict[bytes, _HeldPad]] = {}  # By round ID and key ID.
         self._receipt_plan_counts: dict[int, int] = {}  # Round ID -> plans accepted before its first held pad.
         self._update_rounds: dict[int, int] = {}
@@ -143,10 +145,11 @@ class _HospitalScanner(_Scanner):
             del self._facts.rounds[event.round_id].response_peers[self._node_id]
         if round_ids := self._accepted_round_ids:
             # Rounds overlap, so the latest ones may have further events, unless the hospital has seen them end.
-            open_round_id = max(round_ids[-MAX_PLANS_WHILE_ACTIVE:][0], self._version_round_id + 1)
-            self._facts.complete_ranges[self._node_id].append(range(round_ids[0], min(open_round_id, round_ids[-1])))
+            open_round_id = max(min(self._recent_round_ids), self._version_round_id + 1)
+            self._facts.complete_ranges[self._node_id].append(range(min(round_ids), min(open_round_id, max(round_ids))))
         self._is_whole_process = is_process_start
-        self._accepted_round_ids, self._held_pads, self._receipt_plan_counts, self._update_rounds = [], {}, {}, {}
+        self._accepted_round_ids, self._held_pads, self._receipt_plan_counts, self._update_rounds = set(), {}, {}, {}
+        self._recent_round_ids.clear()
 
     def handle_event(self, event: events.Event) -> None:
         match event:
@@ -195,8 +198,7 @@ class _HospitalScanner(_Scanner):
         peers = _build_peer_mask(event.peer_ids, event.key_ids)
         pads = self._release_pads(event.round_id, event.key_ids)
         ages_s = [event.used_at - pad.requested_at if pad else -math.inf for pad in pads]
-        recent_round_ids = self._accepted_round_ids[-MAX_PLANS_WHILE_ACTIVE:]
-        if -math.inf in ages_s and (self._is_whole_process or event.round_id in recent_round_ids):
+        if -math.inf in ages_s and (self._is_whole_process or event.round_id in self._recent_round_ids):
             self._findings.add_violation(
                 "P2",
                 f"{self._name} used, in round_id={event.round_id}, {ages_s.count(-math.inf)} pads that it had already "
@@ -222,10 +224,13 @@ class _HospitalScanner(_Scanner):
         facts = self._facts.rounds[plan.round_id]
         facts.plans.setdefault(plan, self._name)
         facts.plan_hashes.setdefault(plan.plan_hash, self._name)
-        if self._accepted_round_ids and plan.round_id <= self._accepted_round_ids[-1]:
-            message = f"{self._name} accepted round_id={plan.round_id} after round_id={self._accepted_round_ids[-1]}"
+        if plan.round_id in self._accepted_round_ids:
+            self._findings.add_violation("P1", f"{self._name} accepted round_id={plan.round_id} twice in one process")
+        elif plan.round_id <= self._version_round_id:
+            message = f"{self._name} accepted round_id={plan.round_id} at version round_id={self._version_round_id}"
             self._findings.add_violation("P1", message)
-        self._accepted_round_ids.append(plan.round_id)
+        self._accepted_round_ids.add(plan.round_id)
+        self._recent_round_ids.append(plan.round_id)
         for round_id, plan_count in list(self._receipt_plan_counts.items()):
             limit = MAX_PLANS_WHILE_HOLDING if round_id <= self._version_round_id else MAX_PLANS_WHILE_ACTIVE
             if len(self._accepted_round_ids) - plan_count <= limit:
