@@ -6,9 +6,10 @@ import os
 
 import pytest
 
-from padsum.config.site import CONSENT_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME, read_consent
+from padsum.config.site import DECISIONS_FILE_NAME, SETTINGS_FILE_NAME, read_consent
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.site import Site
+from padsum.legacy.decisions import CONSENT_FILE_NAME
 from padsum.operations.limits import accept_limits, pin_limits
 from padsum.operations.site import change_settings, read_site_status, set_state
 from padsum.operations.transaction import complete_transaction
@@ -21,33 +22,21 @@ def read_abstention(site):
     return site.get_abstention(MODEL)
 
 
-@pytest.mark.parametrize("name", [CONSENT_FILE_NAME, DECISIONS_FILE_NAME])
-def test_flipped_bit_cancels_no_refusal(config, name):
+def test_flipped_bit_cancels_no_refusal(config):
+    name = DECISIONS_FILE_NAME
     record_decision(config, "refused")
     site = Site(config)
     assert {read_abstention(site) for _ in iterate_bit_flips(config.bundle_directory / name)} <= {"paused", "refused"}
     assert read_abstention(site) == "refused"
 
 
-def test_decision_of_an_earlier_release_gets_a_checksum_at_the_start(config):
-    accept_limits(config)
-    (path := config.bundle_directory / CONSENT_FILE_NAME).write_text('{"format_version":1,"state":"paused"}')
-    pin_limits(config)
-    path.write_text(path.read_text().replace("paused", "active"))
-    status = read_site_status(config)
-    assert status.abstention == "paused" and "differs from its checksummed copy" in status.problems[0]
-    with pytest.raises(ConfigError, match=r"delete consent\.json"):
-        Site(config)
-
-
-@pytest.mark.parametrize("name", [CONSENT_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME])
 @pytest.mark.parametrize("decision", ["paused", "refused", "left", "awaiting approval"])
-def test_decision_survives_the_loss_of_one_file(config, name, decision):
+def test_decision_survives_the_loss_of_the_settings(config, decision):
     if decision == "awaiting approval":
         change_settings(config.bundle_directory, require_approval=True)
     else:
         record_decision(config, decision)
-    (config.bundle_directory / name).unlink()
+    (config.bundle_directory / SETTINGS_FILE_NAME).unlink()
     assert read_abstention(Site(config)) == decision
 
 
@@ -62,22 +51,20 @@ def test_site_sends_nothing_while_its_bundle_is_unavailable(config, decision):
     assert read_abstention(site) == abstention
 
 
-def test_running_site_is_paused_until_it_resumes_if_both_files_vanish(config):
+def test_running_site_is_paused_until_it_resumes_if_its_decisions_vanish(config):
     record_decision(config, "paused")
     site = Site(config)
-    for name in (CONSENT_FILE_NAME, DECISIONS_FILE_NAME):
-        (config.bundle_directory / name).unlink()
+    (config.bundle_directory / DECISIONS_FILE_NAME).unlink()
     assert read_abstention(site) == "paused" and "has vanished" in site.consent.problem
     set_state(config, "active")
     assert read_abstention(site) is None
 
 
 @pytest.mark.parametrize("decision", ["paused", "refused", "left"])
-def test_stopped_site_that_loses_both_files_does_not_start_until_it_decides_again(config, decision):
+def test_stopped_site_that_loses_its_decisions_does_not_start_until_it_decides_again(config, decision):
     accept_limits(config)
     record_decision(config, decision)
-    for name in (CONSENT_FILE_NAME, DECISIONS_FILE_NAME):
-        (config.bundle_directory / name).unlink()
+    (config.bundle_directory / DECISIONS_FILE_NAME).unlink()
     pin_limits(config)
     assert read_site_status(config).abstention == "paused"
     with pytest.raises(ConfigError, match="has vanished"):
@@ -131,12 +118,28 @@ def test_failed_resume_takes_effect_only_if_its_error_says_so(
     assert read_consent(config.bundle_directory).state == expected_state
 
 
-def test_first_start_leaves_the_files_of_an_earlier_release_unchanged(config):
-    """Release 0.2.0 refuses the keys that a rewrite would add."""
+def test_first_start_converts_the_files_of_an_earlier_release(config):
     decision = {"job_id": "first", "approval_code": "", "is_approved": False, "wall_time": 0.0, "job": {}}
     contents = {"limits.toml": "version = 1", CONSENT_FILE_NAME: json.dumps({"decisions": [decision]})}
     for name, content in contents.items():
         (config.bundle_directory / name).write_text(content)
+    assert read_abstention(Site(config)) == "refused"
     pin_limits(config)
-    assert {name: (config.bundle_directory / name).read_text() for name in contents} == contents
-    assert (config.bundle_directory / DECISIONS_FILE_NAME).exists() and read_abstention(Site(config)) == "refused"
+    assert not any((config.bundle_directory / name).exists() for name in contents)
+    assert read_abstention(Site(config)) == "refused"
+
+
+def test_earlier_file_does_not_replace_later_decisions_that_have_vanished(config):
+    (config.bundle_directory / CONSENT_FILE_NAME).write_text('{"format_version":1,"state":"active"}')
+    record_decision(config, "refused")
+    (config.bundle_directory / DECISIONS_FILE_NAME).unlink()
+    with pytest.raises(ConfigError, match="has vanished"):
+        Site(config)
+
+
+@pytest.mark.parametrize(("content", "message"), [("{", "is damaged"), ("{}", "differs from its checksummed copy")])
+def test_earlier_files_that_disagree_prevent_a_start(config, content, message):
+    (config.bundle_directory / CONSENT_FILE_NAME).write_text(content)
+    (config.bundle_directory / DECISIONS_FILE_NAME).write_text('{"format_version":1,"consent":{"state":"paused"}}')
+    with pytest.raises(ConfigError, match=message):
+        Site(config)

@@ -18,7 +18,7 @@ from padsum.hospital.status_text import format_site_status
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.operations.doctor import check_bundle
-from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits, check_limits, pin_limits
+from padsum.operations.limits import accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Beacon, SessionAccepted
@@ -40,40 +40,35 @@ def test_bundle_without_limits_file_is_held_to_the_defaults(config):
         check_limits(edit_config(config, "enabled = true", "enabled = false"))
 
 
-def test_upgraded_site_finishes_its_job_but_starts_no_other_with_weak_limits(config):
+def test_upgraded_site_with_weak_limits_needs_an_approval_for_each_job(config):
     write_state(config.data_directory, DurableState())
     config = edit_config(config, "epsilon = 8.0", "epsilon = 9.0")
     assert "epsilon = 9.0" in check_limits(config)
     pin_limits(config)
     consent = read_consent(config.bundle_directory)
-    assert find_abstention(consent, False, "a", "", is_inherited=True) is None
-    assert find_abstention(consent, False, "b", "", is_inherited=False) == "awaiting approval"
+    assert find_abstention(consent, False, "b", "") == "awaiting approval"
     with pytest.raises(ConfigError, match="enabled = false"):
         check_limits(edit_config(config, "enabled = true", "enabled = false"))
     accept_limits(config)
     assert not read_consent(config.bundle_directory).has_unaccepted_limits
 
 
-def test_accepted_limits_add_no_key_that_an_earlier_release_refuses(config):
+def test_accepted_limits_cover_the_minimum_training_time(config):
     accept_limits(config)
-    content = (config.bundle_directory / "limits.toml").read_text()
-    assert config.learning.min_training_s and "min_training_s" not in content and "former_hospital_ids" not in content
     with pytest.raises(ConfigError, match="min_training_s"):
         check_limits(edit_config(config, "min_training_s", "# min_training_s"))
 
 
 def test_limits_of_an_earlier_release_cannot_be_overwritten_after_the_first_start(config):
-    accept_limits(config)
-    next(config.bundle_directory.glob(ACCEPTED_FILE_PATTERN)).unlink()
+    (path := config.bundle_directory / "limits.toml").write_text("version = 1")
     pin_limits(config)
-    path = config.bundle_directory / "limits.toml"
-    path.write_text(path.read_text().replace("enabled = true", "enabled = false"))
+    path.write_text("version = 1\nlearning.privacy.enabled = false")
     with pytest.raises(ConfigError, match="enabled = false"):
         check_limits(edit_config(config, "enabled = true", "enabled = false"))
 
 
 @pytest.mark.parametrize("content", ["{", ""])
-@pytest.mark.parametrize("name", ["consent.json", "site.toml"])
+@pytest.mark.parametrize("name", ["decisions.json", "site.toml"])
 def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name, content):
     site = Site(config)
     (config.bundle_directory / name).write_text(content)

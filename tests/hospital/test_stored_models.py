@@ -230,12 +230,11 @@ async def test_job_with_an_option_that_json_lacks_can_be_reviewed_and_refused(co
     assert f'trainer_options.max_norm = "{value}"' in describe_job_settings(config, job)
 
 
-async def test_views_are_reviewed_but_not_stored_where_an_earlier_release_would_refuse_them(config):
+async def test_views_are_reviewed(config):
     model = create_model(build_job(views=("pa",), label_map={"a": ("b",)}), signer=SIGNER, job_number=1)
     async with run_site(config, model):
         job = await asyncio.to_thread(decide_job, config, None)
     assert 'views = ["pa"]' in describe_job_settings(config, job)
-    assert not any(key in (config.bundle_directory / "consent.json").read_text() for key in ("views", "label_map"))
 
 
 @pytest.mark.parametrize(

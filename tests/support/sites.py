@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from padsum.config.site import JobDecision
 from padsum.operations.site import set_state, write_consent
 from padsum.operations.transaction import open_transaction
-from tests.support.learning import build_job
 
 # As much of a model as a decision depends on.
 MODEL = SimpleNamespace(progress=SimpleNamespace(job_id="first", signed_job=None))
@@ -18,7 +17,7 @@ def record_decision(config, decision):
     if decision != "refused":
         set_state(config, decision)
         return
-    refusal = JobDecision(MODEL.progress.job_id, "", False, 0.0, build_job())
+    refusal = JobDecision(MODEL.progress.job_id, "", False, 0.0, {})
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(transaction, config.bundle_directory, lambda old: replace(old, decisions=(refusal,)))
 

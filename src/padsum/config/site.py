@@ -1,28 +1,29 @@
-"""The files of a hospital's bundle that only its administrator writes: site.toml, consent.json and decisions.json."""
+"""The files of a hospital's bundle that only its administrator writes: site.toml and decisions.json."""
 
 import re
+from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal
 
 import msgspec
 
-from padsum.config.toml import convert_table, read_table
-from padsum.datasets.policy import Selection
+from padsum.config.toml import Table, convert_table, read_table
 from padsum.errors import ConfigError, check_format_version
-from padsum.learning.job import JobSpec
+from padsum.legacy.decisions import upgrade_decisions
 from padsum.storage import decode_with_checksum
 from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
 
 SETTINGS_FILE_NAME = "site.toml"
-CONSENT_FILE_NAME = "consent.json"
 DECISIONS_FILE_NAME = "decisions.json"
-# An empty file that tells a site whose decisions have vanished from one that has never made any.
+# Tells a site whose decisions have vanished from one that has never made any.
 DECISIONS_MARKER_NAME = "has-decisions"
+DECISIONS_MARKER = b"2"
+DECISIONS_FORMAT_VERSION = 2
 FORMAT_VERSION = 1
 
 
 class VanishedDecisionsError(ConfigError):
-    """Both files of the decisions are missing."""
+    """The site has made a decision, but the file is missing."""
 
 
 class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -46,19 +47,17 @@ class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return select_proxy(self.proxy, self.no_proxy)
 
 
-class VersionedFile(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = FORMAT_VERSION
-
-
 class JobDecision(msgspec.Struct, frozen=True):
+    """`job` has the settings as they were shown, in the format of the release that has recorded them."""
+
     job_id: str
     approval_code: str
     is_approved: bool
     wall_time: float
-    job: JobSpec
+    job: Table
 
 
-class Consent(VersionedFile, frozen=True, forbid_unknown_fields=True):
+class Consent(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`decisions` only grows. With `has_unaccepted_limits`, an upgraded node.toml protects less than the defaults."""
 
     state: Literal["active", "paused", "left"] = "active"
@@ -69,54 +68,45 @@ class Consent(VersionedFile, frozen=True, forbid_unknown_fields=True):
         return next((decision for decision in reversed(self.decisions) if decision.job_id == job_id), None)
 
 
-class Decisions(VersionedFile, frozen=True, forbid_unknown_fields=True):
-    """A copy of consent.json and `require_approval`, with a checksum. Release 0.3.0 refuses one in consent.json.
-
-    `selections` has the views and label map of each decided job that has any, by approval code.
-    """
+class Decisions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`requires_approval` is the checksummed copy of the setting in site.toml."""
 
     consent: Consent = Consent()
     requires_approval: bool = False
-    selections: dict[str, Selection] = {}
-
-
-File = TypeVar("File", bound=VersionedFile)
-
-
-def read_versioned_file(path: Path, file_type: type[File]) -> File | None:
-    """Return the JSON file at `path`, or None if there is none."""
-    try:
-        content = path.read_bytes()
-        version = decode_with_checksum(content, VersionedFile, msgspec.json).format_version
-        check_format_version(path, version, FORMAT_VERSION, ConfigError)
-        return decode_with_checksum(content, file_type, msgspec.json)
-    except FileNotFoundError:
-        return None
-    except msgspec.DecodeError as error:
-        raise ConfigError(f"{path} is damaged: {error}") from None
+    format_version: int = DECISIONS_FORMAT_VERSION
 
 
 def read_decisions(bundle_directory: Path) -> Decisions | None:
-    return read_versioned_file(bundle_directory / DECISIONS_FILE_NAME, Decisions)
+    """Return None if the site has made no decision. Raise ConfigError if its decisions are damaged or have vanished."""
+    marker = _read_file(bundle_directory / DECISIONS_MARKER_NAME)
+    content = _read_file(path := bundle_directory / DECISIONS_FILE_NAME)
+    try:
+        fields = None if content is None else decode_with_checksum(content, dict, msgspec.json)
+        if fields is not None and fields.get("format_version") != 1:
+            check_format_version(path, fields.get("format_version"), DECISIONS_FORMAT_VERSION, ConfigError)
+        elif fields is not None or marker != DECISIONS_MARKER:
+            fields = upgrade_decisions(bundle_directory, fields)
+        if fields is not None:
+            return msgspec.convert(fields, Decisions)
+    except msgspec.DecodeError as error:
+        raise ConfigError(f"{path} is damaged: {error}") from None
+    if marker is not None:
+        raise VanishedDecisionsError(
+            f"{path} has vanished; restore it, or repeat any `padsum site refuse` and then run "
+            "`padsum site resume`, `pause` or `leave`"
+        )
+    return None
+
+
+def _read_file(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
 
 
 def read_consent(bundle_directory: Path) -> Consent:
-    """Either file stands in for the other if that is missing. Raise ConfigError if one is damaged or they differ."""
-    has_decisions = (bundle_directory / DECISIONS_MARKER_NAME).exists()
-    consent = read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent)
-    if (decisions := read_decisions(bundle_directory)) is None:
-        if consent is None and has_decisions:
-            raise VanishedDecisionsError(
-                f"{path} has vanished, and so has {DECISIONS_FILE_NAME}; restore either, or repeat any "
-                "`padsum site refuse` and then run `padsum site resume`, `pause` or `leave`"
-            )
-        return consent or Consent()
-    if consent not in (None, decisions.consent):
-        raise ConfigError(
-            f"{path} differs from its checksummed copy {DECISIONS_FILE_NAME}; delete {CONSENT_FILE_NAME}, "
-            f"or {DECISIONS_FILE_NAME} if you have since made a decision with an earlier release"
-        )
-    return decisions.consent
+    return (read_decisions(bundle_directory) or Decisions()).consent
 
 
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
@@ -125,7 +115,8 @@ def read_site_settings(bundle_directory: Path) -> SiteSettings:
     if (path := bundle_directory / SETTINGS_FILE_NAME).exists() and not (table := read_table(path)):
         raise ConfigError(f"{path} is empty, and may have lost require_approval; restore or delete it")
     if "require_approval" not in table:
-        table["require_approval"] = (read_decisions(bundle_directory) or Decisions()).requires_approval
+        with suppress(VanishedDecisionsError):  # `read_consent` reports it.
+            table["require_approval"] = (read_decisions(bundle_directory) or Decisions()).requires_approval
     try:
         return convert_table(table, SiteSettings, path)
     except ConfigError as error:

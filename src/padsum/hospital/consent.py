@@ -10,7 +10,6 @@ import msgspec
 
 from padsum.config.nodes import CONFIG_FILE_NAME
 from padsum.config.site import (
-    CONSENT_FILE_NAME,
     DECISIONS_FILE_NAME,
     SETTINGS_FILE_NAME,
     Consent,
@@ -35,9 +34,9 @@ def compute_approval_code(statement_content: bytes) -> str:
 
 
 def find_abstention(
-    consent: Consent, requires_approval: bool, job_id: str | None, approval_code: str, is_inherited: bool
+    consent: Consent, requires_approval: bool, job_id: str | None, approval_code: str
 ) -> Abstention | None:
-    """A refusal covers every revision of a job. `is_inherited` marks the job that was running before an upgrade."""
+    """A refusal covers every revision of a job."""
     if consent.state != "active":
         return consent.state
     if job_id is None:
@@ -46,7 +45,7 @@ def find_abstention(
     if decision is not None and not decision.is_approved:
         return "refused"
     is_approved = decision is not None and decision.approval_code == approval_code
-    needs_approval = requires_approval or (consent.has_unaccepted_limits and not is_inherited)
+    needs_approval = requires_approval or consent.has_unaccepted_limits
     return "awaiting approval" if needs_approval and not is_approved else None
 
 
@@ -79,10 +78,10 @@ class ConsentMonitor:
                 logger.error("%s", problem)
         self.problem = problem
 
-    def get_abstention(self, progress: JobProgress | None, inherited_job_id: str | None) -> Abstention | None:
+    def get_abstention(self, progress: JobProgress | None) -> Abstention | None:
         job_id, signed_job = (None, None) if progress is None else (progress.job_id, progress.signed_job)
         code = "" if signed_job is None else compute_approval_code(signed_job.content)
-        return find_abstention(self._consent, self.settings.require_approval, job_id, code, job_id == inherited_job_id)
+        return find_abstention(self._consent, self.settings.require_approval, job_id, code)
 
     def _load_files(self) -> None:
         consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)
@@ -91,7 +90,7 @@ class ConsentMonitor:
         for group in self._required_groups:
             if names.isdisjoint(group):
                 raise ConfigError(f"{self._bundle_directory / group[0]} has vanished")
-        groups = [(CONFIG_FILE_NAME,), (CONSENT_FILE_NAME, DECISIONS_FILE_NAME)]
+        groups = [(CONFIG_FILE_NAME,), (DECISIONS_FILE_NAME,)]
         groups += [(SETTINGS_FILE_NAME,)] * settings.require_approval
         self._required_groups = [group for group in groups if names.intersection(group)]
         self._consent, self.settings = consent, settings
@@ -99,7 +98,7 @@ class ConsentMonitor:
     def _read_file_versions(self) -> dict[str, tuple[int, int, int]]:
         """Return those of the files that exist, by name."""
         versions = {}
-        for name in (CONFIG_FILE_NAME, CONSENT_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME):
+        for name in (CONFIG_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME):
             with contextlib.suppress(OSError):
                 status = (self._bundle_directory / name).stat()
                 versions[name] = status.st_ino, status.st_ctime_ns, status.st_size

@@ -19,7 +19,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
-from padsum.hospital.model_store import list_model_paths, write_model
+from padsum.hospital.model_store import write_model
 from padsum.hospital.monitoring import serve_monitoring
 from padsum.hospital.sent_log import (
     FORMAT_VERSION,
@@ -73,7 +73,6 @@ class Site:
         self._uploaded_round_ids = deque(round_ids, maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
         # The coordinator's ID by round ID, while a full disk delays the records of saved rounds.
         self._unrecorded_inclusions: dict[int, int] = {}
-        self._first_job_id = next(iter(list_model_paths(config.data_directory)), None)
         self._verifier: JobVerifier
         self._observed: tuple[GlobalModel, SessionAccepted, bool] | None = None
         self._unstored_models: dict[str, GlobalModel] = {}
@@ -94,8 +93,7 @@ class Site:
         self._verifier, self._observed = JobVerifier(trust), None
 
     def get_abstention(self, model: GlobalModel | None) -> Abstention | None:
-        inherited_job_id = self._job.job_id if self._job is not None and self._job.is_inherited else None
-        return self.consent.get_abstention(None if model is None else model.progress, inherited_job_id)
+        return self.consent.get_abstention(None if model is None else model.progress)
 
     def observe_model(self, model: GlobalModel, acceptance: SessionAccepted) -> None:
         """A site that has left stores no further version, but its decisions must still name the current job."""
@@ -103,7 +101,6 @@ class Site:
         if (model, acceptance, has_left) == self._observed:
             return
         self._observed = model, acceptance, has_left
-        self._first_job_id = self._first_job_id or model.progress.job_id
         previous, job = self._job, self._describe_job(model, acceptance)
         self._job = job
         if job.keeps_models and not has_left:
@@ -225,7 +222,6 @@ class Site:
         else:
             assert signed_job is not None and signed_job.signature is not None
             signer_name = _parse_signer_name(signed_job.signature.certificate)
-        has_started_unsigned = signed_job is None or not signed_job.decode_statement().parameter_digest
         job = SiteJob(
             progress.job_id,
             progress.revision,
@@ -234,11 +230,10 @@ class Site:
             "" if signed_job is None else compute_approval_code(signed_job.content),
             "finished" if model.is_finished else "running" if acceptance.is_job_running else "paused or stopped",
             progress.round_count,
-            is_inherited=has_started_unsigned and progress.job_id == self._first_job_id,
             is_paused=acceptance.is_job_paused,
         )
-        # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exceptions are one from
-        # before signatures, and one whose signer's key was revoked after this site had verified the same settings.
+        # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exception is one
+        # whose signer's key was revoked after this site had verified the same settings.
         previous, get_statement = self._job, attrgetter("job_id", "approval_code", "settings")
         if signer_name is None and previous is not None and get_statement(previous) == get_statement(job):
             return replace(job, has_former_signature=previous.has_former_signature or previous.signer_name is not None)

@@ -9,10 +9,8 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import (
     Consent,
     SiteSettings,
-    VersionedFile,
     read_consent,
     read_site_settings,
-    read_versioned_file,
 )
 from padsum.errors import ConfigError
 from padsum.hospital.additive_jobs import restore_summed_costs
@@ -25,6 +23,7 @@ from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.protocol.key_messages import KeyProblem
 from padsum.protocol.messages import Abstention
+from padsum.storage import decode_with_checksum
 
 STATUS_FILE_NAME = "status.json"
 
@@ -57,17 +56,20 @@ class SiteJob(msgspec.Struct, frozen=True):
     approval_code: str
     state: Literal["running", "paused or stopped", "finished"]
     round_count: int
-    is_inherited: bool
     is_paused: bool = False
     # Whether the signature of these settings was valid at this site, before a revocation or an expiry.
     has_former_signature: bool = False
 
     @property
     def keeps_models(self) -> bool:
-        return self.signer_name is not None or self.has_former_signature or self.is_inherited
+        return self.signer_name is not None or self.has_former_signature
 
 
-class DaemonStatus(VersionedFile, frozen=True):
+class _Versioned(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+
+
+class DaemonStatus(_Versioned, frozen=True):
     """The daemon serves this on loopback, and leaves it in STATUS_FILE_NAME. `wall_time` is 0 if it has never run."""
 
     wall_time: float = 0.0
@@ -107,10 +109,13 @@ class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
 
 def read_stored_status(config: HospitalConfig) -> DaemonStatus:
     """A damaged file counts as none: the daemon derives all of it again."""
+    path = config.data_directory / STATUS_FILE_NAME
     try:
-        return read_versioned_file(config.data_directory / STATUS_FILE_NAME, DaemonStatus) or DaemonStatus()
-    except ConfigError as error:
-        return DaemonStatus(problems=(str(error),))
+        return decode_with_checksum(path.read_bytes(), DaemonStatus, msgspec.json)
+    except FileNotFoundError:
+        return DaemonStatus()
+    except msgspec.DecodeError as error:
+        return DaemonStatus(problems=(f"{path} is damaged: {error}",))
 
 
 def get_status_path(config: HospitalConfig) -> str:
@@ -142,7 +147,7 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None}
     if consent.has_unaccepted_limits:
         fields["problems"] += ("node.toml protects less than the defaults; see `padsum limits`",)
-    job_fields = (None, "", False) if job is None else (job.job_id, job.approval_code, job.is_inherited)
+    job_fields = (None, "") if job is None else (job.job_id, job.approval_code)
     return SiteStatus(
         **fields,
         name=config.name,

@@ -43,7 +43,7 @@ from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
 ADDED_DIRECTORY_NAME = "hospitals"
-# The last roster that had a key record. Releases up to 0.3.0 sign the next one without it, and leave this file alone.
+# Release 0.4.0 kept its last roster here. After a downgrade, the earlier release signed rosters without a key record.
 RECORDED_ROSTER_FILE_NAME = "recorded-roster.json"
 
 
@@ -167,8 +167,6 @@ class Authority:
         """Store the roster here and in the local operators' bundles. Do not publish it before the commit."""
         for path in (self.directory / ROSTER_FILE_NAME, *self.directory.parent.glob(f"operator-*/{ROSTER_FILE_NAME}")):
             transaction.write_file(path, msgspec.json.encode(signed_roster))
-        if signed_roster.key_record:
-            transaction.write_file(self.directory / RECORDED_ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
         return signed_roster
 
     def read_recorded_roster(self) -> SignedRoster:
@@ -180,7 +178,7 @@ class Authority:
         return recorded if recorded.roster.version < latest.roster.version else latest
 
     def restore_key_record(self) -> None:
-        """After the way back, sign a roster that the nodes which were down meanwhile accept as a successor too."""
+        """After such a downgrade, sign a roster that the nodes which were down meanwhile accept as a successor too."""
         if find_conflict(self.read_recorded_roster(), self.read_roster()):
             with self.open_transaction() as transaction:
                 self.sign_next_roster(transaction, self.read_roster().roster)

@@ -1,7 +1,7 @@
 """A site's privacy limits: the settings of node.toml that nothing from outside may weaken.
 
 `accepted-limits-RANDOM.json` records what the site has accepted. Files that are copied over the bundle cannot replace
-it, because nobody else knows its name. `limits.toml` has those values that releases up to 0.3.0 know.
+it, because nobody else knows its name. The first start converts the `limits.toml` of a release up to 0.3.0.
 """
 
 import logging
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import read_consent
-from padsum.config.toml import Table, build_table, convert_table, encode_table, flatten_table, format_value, read_table
+from padsum.config.toml import Table, build_table, convert_table, flatten_table, format_value, read_table
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.hospital.state import STATE_FILE_NAME
 from padsum.learning.job import BUILTIN_TRAINER, PrivacySettings
@@ -74,16 +74,6 @@ def read_accepted_limits(bundle_directory: Path) -> Limits | None:
 
 
 def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
-    table = build_table(limits)
-    # Release 0.3.0 refuses the first key, and 0.2.0 the second.
-    table["learning"].pop("min_training_s", None)
-    if not limits.learning.former_hospital_ids:
-        del table["learning"]["former_hospital_ids"]
-    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(table))
-    _write_accepted_files(transaction, bundle_directory, limits)
-
-
-def _write_accepted_files(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
     new_path = bundle_directory / ACCEPTED_FILE_PATTERN.replace("*", secrets.token_hex(8))
     for path in _list_accepted_paths(bundle_directory) or [new_path]:
         transaction.write_file(path, encode_with_checksum(build_table(limits), msgspec.json))
@@ -133,17 +123,18 @@ def _is_weaker(key: str, new_value: object, old_value: object, privacy: PrivacyS
 def pin_limits(config: HospitalConfig) -> None:
     """At the first start of a bundle without accepted limits, record its values. Call `check_limits` first.
 
-    An upgraded site whose values are weaker than the defaults finishes its job, and any other needs its approval.
+    An upgraded site whose values are weaker than the defaults takes part only in jobs that it approves.
     """
     directory = config.bundle_directory
     if (accepted := read_accepted_limits(directory)) is None:
         accept_limits(config, is_confirmed=not list_weaker_limits(config, Limits()))
         return
-    # The earlier release's files stay as they are, for the way back. On a full disk, the site starts with those.
+    # On a full disk, the site starts with the earlier release's files.
     try:
         if not _list_accepted_paths(directory):
             with open_transaction(directory) as transaction:
-                _write_accepted_files(transaction, directory, accepted)
+                write_limits(transaction, directory, accepted)
+        (directory / LIMITS_FILE_NAME).unlink(missing_ok=True)
         pin_decisions(directory)
     except (OSError, PadsumError) as error:
         logger.warning("cannot store the checksummed copies of the site's limits and decisions: %s", error)

@@ -8,14 +8,13 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from padsum.config.address import LOOPBACK_HOST
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import (
-    CONSENT_FILE_NAME,
     DECISIONS_FILE_NAME,
+    DECISIONS_MARKER,
     DECISIONS_MARKER_NAME,
     SETTINGS_FILE_NAME,
     Consent,
@@ -26,10 +25,8 @@ from padsum.config.site import (
     read_consent,
     read_decisions,
     read_site_settings,
-    read_versioned_file,
 )
-from padsum.config.toml import build_table, encode_table, flatten_table, format_value
-from padsum.datasets.policy import Selection
+from padsum.config.toml import Table, build_table, encode_table, flatten_table, format_value
 from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.hospital.daemon_port import find_daemon_port
@@ -43,7 +40,7 @@ from padsum.hospital.status import (
     read_stored_status,
 )
 from padsum.hospital.status_text import format_job
-from padsum.learning.job import JobSpec, remove_fingerprint
+from padsum.legacy.decisions import CONSENT_FILE_NAME
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.storage import encode_with_checksum
 
@@ -95,43 +92,31 @@ def change_settings(bundle_directory: Path, **changes: Any) -> None:
         write_settings(transaction, bundle_directory, changes)
 
 
-def write_consent(
-    transaction: Transaction,
-    bundle_directory: Path,
-    change: Callable[[Consent], Consent],
-    decided_job: SiteJob | None = None,
-) -> None:
+def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
     try:
         decisions = _collect_decisions(bundle_directory)
     except VanishedDecisionsError:
         decisions = Decisions(Consent("paused"), read_site_settings(bundle_directory).require_approval)
-    if decided_job is not None and (selection := decided_job.settings.selection) != Selection():
-        decisions = replace(decisions, selections=decisions.selections | {decided_job.approval_code: selection})
     _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
 
 
 def pin_decisions(bundle_directory: Path) -> None:
     """Give the decisions of an earlier release, and an edited `require_approval`, their checksummed copy."""
-    if _collect_decisions(bundle_directory) != (read_decisions(bundle_directory) or Decisions()):
+    has_earlier_file = (earlier_path := bundle_directory / CONSENT_FILE_NAME).exists()
+    if has_earlier_file or _collect_decisions(bundle_directory) != (read_decisions(bundle_directory) or Decisions()):
         with open_transaction(bundle_directory) as transaction:
             write_consent(transaction, bundle_directory, lambda consent: consent)
+        earlier_path.unlink(missing_ok=True)
 
 
 def _collect_decisions(bundle_directory: Path) -> Decisions:
     consent, settings = read_consent(bundle_directory), read_site_settings(bundle_directory)
-    return Decisions(consent, settings.require_approval, _read_selections(bundle_directory))
-
-
-def _read_selections(bundle_directory: Path) -> dict[str, Selection]:
-    return (read_decisions(bundle_directory) or Decisions()).selections
+    return Decisions(consent, settings.require_approval)
 
 
 def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions: Decisions) -> None:
-    """An unchanged consent.json is not rewritten, because the release that wrote it refuses later fields of a job."""
-    if read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent) != decisions.consent:
-        transaction.write_file(path, msgspec.json.encode(decisions.consent))
     transaction.write_file(bundle_directory / DECISIONS_FILE_NAME, encode_with_checksum(decisions, msgspec.json))
-    transaction.write_file(bundle_directory / DECISIONS_MARKER_NAME, b"")
+    transaction.write_file(bundle_directory / DECISIONS_MARKER_NAME, DECISIONS_MARKER)
 
 
 def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"], *, rejoins: bool = False) -> None:
@@ -160,23 +145,17 @@ def read_job(config: HospitalConfig) -> SiteJob:
     return job
 
 
-def _get_decided_settings(job: SiteJob) -> JobSpec:
-    """Release 0.3.0 could not read a consent.json with a fingerprint, views or a label map. The code covers them."""
-    return replace(job.settings, tensors=remove_fingerprint(job.settings.tensors), views=UNSET, label_map=UNSET)
-
-
-def _flatten_settings(settings: JobSpec, selection: Selection) -> dict[str, Any]:
-    settings = replace(settings, views=selection.views or UNSET, label_map=selection.label_map or UNSET)
-    return flatten_table(build_table(settings))
+def _build_settings_table(job: SiteJob) -> Table:
+    """Return the settings as they read after storage in JSON."""
+    return msgspec.json.decode(msgspec.json.encode(build_table(job.settings)), type=Table)
 
 
 def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
     """List every setting, and mark those that differ from the last approved revision."""
     decisions = read_consent(config.bundle_directory).decisions
-    new = old = _flatten_settings(_get_decided_settings(job), job.settings.selection)
+    new = old = flatten_table(_build_settings_table(job))
     if approvals := [item for item in decisions if item.is_approved and item.job_id == job.job_id]:
-        selection = _read_selections(config.bundle_directory).get(approvals[-1].approval_code, Selection())
-        old = _flatten_settings(approvals[-1].job, selection)
+        old = flatten_table(approvals[-1].job)
     lines = [f"Job {format_job(job)}"]
     for key in new | old:
         change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
@@ -196,10 +175,10 @@ def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
                 "run `padsum site review` again"
             )
     decision = JobDecision(
-        job.job_id, job.approval_code, approval_code is not None, time.time(), _get_decided_settings(job)
+        job.job_id, job.approval_code, approval_code is not None, time.time(), _build_settings_table(job)
     )
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(
-            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision)), job
+            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
         )
     return job

@@ -22,7 +22,7 @@ MIN_TABLE_EPSILON = 0.005
 EPSILON_TABLE_LENGTH = 128
 # Rounds stop waiting much sooner. A stall of a busy machine must not change the verdict.
 MIN_REPORTED_SILENCE_S = 3.0
-_RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0", 3: "padsum 0.3.0"}
+_RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0", 3: "padsum 0.3.0", 4: "padsum 0.4.0"}
 
 
 def describe_hospitals(leader: Leader, delta: float, now: float) -> tuple[HospitalStatus, ...]:
