@@ -12,4 +12,8 @@ program.
 **Cost.** Two optional fields in a job. `job update` may change them, which is the remedy if two sites use one name for different
 findings.
 
+**Later.** "No view in common" still admitted an import without `--view`, or with frontal and lateral images, to a frontal job. The import's views must now be
+a subset of the job's. A site whose images state no view declares it with `--assume-view`. Recording the views that occur instead was rejected: a refusal would then
+tell the coordinators, without noise, whether one record is lateral.
+
 **Test.** `test_hospital_with_other_views_refuses_the_job` and its neighbors in `tests/datasets/test_label_columns.py`.

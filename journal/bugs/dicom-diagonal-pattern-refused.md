@@ -9,4 +9,4 @@ It is also read if the best width is a multiple of the stated one and loses its 
 
 **Cost.** Up to 30 more sampled comparisons, for suspect files only.
 
-**Tests.** `test_diagonal_pattern_does_not_count_as_sheared` and `test_checkerboard_with_twice_as_many_rows_as_columns_does_not_count_as_sheared`.
+**Removed** in 0.5.0: no width is inferred from the pixels any more. See [image-integrity](../decisions/image-integrity.md).

@@ -10,4 +10,6 @@
 
 **Still open.** A wrong precision within these limits passes. Requiring it to equal `BitsStored` was not tried, since that could refuse files that are read correctly.
 
-**Tests.** `test_dicom_file_with_a_damaged_jpeg_precision_is_refused`, and the expected failure `test_dicom_file_with_a_lowered_lossless_jpeg_precision_is_refused`.
+**Later,** the samples were compared with both bit counts. See [image-integrity](../decisions/image-integrity.md).
+
+**Tests.** `test_dicom_file_with_a_damaged_jpeg_precision_is_refused` and `test_dicom_file_with_a_damaged_lossless_precision_is_refused`.

@@ -14,4 +14,4 @@ and all refused when swapped. So were all 24 variants with too few `Columns`, a 
 
 **Still open.** Heavy noise or grid lines hide a width that is wrong by a few pixels.
 
-**Tests.** `test_dicom_file_with_swapped_rows_and_columns_is_refused`, `test_valid_dicom_pixels_do_not_count_as_sheared`, and the expected failure `test_noisy_dicom_file_with_swapped_rows_and_columns_is_refused`.
+**Removed** in 0.5.0: no width is inferred from the pixels any more. See [image-integrity](../decisions/image-integrity.md).

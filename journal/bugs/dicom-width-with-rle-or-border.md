@@ -13,5 +13,4 @@ Refusing every such length was rejected: 512 bytes of padding behind 512 rows ar
 
 **JPEG 2000** data with a zeroed page of 4,096 bytes is decoded without a warning by both GDCM and Pillow. The manual now says so.
 
-**Tests.** `test_wrong_dicom_size_is_refused_despite_a_black_border`, `test_dicom_padding_of_the_size_of_whole_columns_changes_nothing`,
-and `test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding`.
+**Removed** in 0.5.0: no width is inferred from the pixels any more. See [image-integrity](../decisions/image-integrity.md).

@@ -11,4 +11,6 @@
 
 **Still open.** Such data is refused if it is progressive, lossless or has several scans.
 
-**Tests.** `test_subsampled_cmyk_jpeg_has_pillows_pixels_unless_damaged`, and the expected failure `test_progressive_subsampled_cmyk_jpeg_is_read`.
+**Replaced** in 0.5.0 by a length check through libjpeg, and the refusal is a documented limit. See [image-integrity](../decisions/image-integrity.md).
+
+**Test.** `test_subsampled_cmyk_jpeg_has_pillows_pixels_unless_damaged`.

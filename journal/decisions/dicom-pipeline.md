@@ -38,3 +38,22 @@ Padding takes the darkest value of the other pixels. Mapping it to the darkest p
 A file without `Modality`, or with `OT`, is accepted, because anonymizers and converters produce those; its SOP class still
 reveals CT, MR and the like. The modality is cached with the features, so a second import refuses the same files.
 Caches of the old pipeline are dropped whole.
+
+## Which files are radiographs
+
+Filters ran on decoded images. So `--modality DX` could not leave out a report, which has no pixels, and nothing stopped a dose screen
+or a raw detector image with `Modality=DX` from taking its study's labels.
+
+| Option | Result |
+|---|---|
+| Refuse Secondary Captures or `DERIVED` images | Converted and post-processed radiographs are both |
+| Refuse such files as problems | Most exports have some, and `--skip-invalid` would skip damaged radiographs with them |
+| Read the header in each worker | Parallel, but a file without a row, and a table by `StudyInstanceUID`, need it earlier |
+| Read all headers first, and leave out other content | Chosen. One process takes 1.0 to 1.6 ms for a CT header, on a busy 32-core machine. Excluded views are no longer decoded and embedded |
+
+A row whose files are all left out is a problem, so no labelled study vanishes. The cache no longer holds the modality, view or polarity,
+and earlier caches stay valid. A study's directory precedes its headers, as before; if the two share no file, neither is used, since a disc's
+directory `0001` equals the accession number 1 by chance.
+
+pydicom offers High-Throughput JPEG 2000 only to a plug-in that no extra installs, but Pillow's OpenJPEG decodes it. 147 files from OpenJPH, of 8 to 16 bits,
+signed and in color, equal their uncompressed forms.

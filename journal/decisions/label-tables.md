@@ -25,6 +25,21 @@ image complement each other only if no cell of the table lists several findings.
 Of 266 mechanically altered copies of four tables and a label map, one differed without an error: a label column whose every
 cell had a suffix ("1.0 kg") was left out with a note. It is now an error, and so is a table whose only label column is empty.
 
+## A label is negative only where a reading says so
+
+Two checks ran only for names that `--label` had selected or left out. Without it, `Pneumonia/Viral/COVID-19` was negative for `pneumonia`, and
+radiologists' own columns lost to mined findings. Both now run on the labels that result, and the first on the values that would be stored: a
+subtype that is always listed with its parent needs no map. It also runs upwards, since an unspecified pneumonia does not rule out a viral one.
+
+| Option | Result |
+|---|---|
+| Make a subtype positive for the name that it contains | Wrong for `pseudonodule` or `subcutaneous emphysema` |
+| Refuse every finding that is neither a label nor in the map | Catches every word for "unread", but `--label` on a table of 190 findings would need a map of 190 rows |
+| Known English words are missing, a map marks others, and the import lists the rest | Chosen. An unknown word for "unread" is negative until someone reads that list |
+
+`--absent negative` made every image negative in a table of which no cell was read, and the error advised it. It now needs one label with a column, and skips
+rows without a reading. A first version of the name check would have taken `label_1` for the parent of `label_10`; names that differ only in numbers are unrelated.
+
 ## What sites must share
 
 | Option | Result |

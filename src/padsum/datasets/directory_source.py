@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -61,6 +61,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     paths = find_images(directory)
     if not paths:
         raise DataError(f"{directory} contains no DICOM, PNG or JPEG files")
+    headers, header_problems = zip(*(_read_header(directory / path) for path in paths), strict=True)
     attributes = [_Attributes()] * len(paths)
     is_usable = np.ones(len(paths), bool)
     problems: list[str] = []
@@ -75,7 +76,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
 
     # Per image and reader: the first line number, and the indices of the rows that together are the reading.
     readings: list[dict[str, tuple[int, list[int]]]] = [{} for _ in paths]
-    for row_index, row in enumerate(_iterate_rows(table, directory, paths, options)):
+    for row_index, row in enumerate(_iterate_rows(table, directory, paths, headers, options)):
         if row.problem and not describe_exclusion(row.attributes.view, row.attributes.modality, options):
             problems.append(f"{table.path.name} line {row.line_number}: {row.problem}")
         # Without a reader, each complete row is a vote.
@@ -95,7 +96,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     _check_columns_exist([table, *metadata_tables], options)
     for metadata_table in metadata_tables:
         matched_indices, unmatched_rows = set(), []
-        for row in _iterate_rows(metadata_table, directory, paths, options):
+        for row in _iterate_rows(metadata_table, directory, paths, headers, options):
             matched_indices.update(row.image_indices)
             if row.problem:
                 unmatched_rows.append(row)
@@ -117,7 +118,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     has_image = np.zeros(len(labels.values), bool)  # By row.
     other_files: list[tuple[list[int], str]] = []  # The rows of each, and its problem if they have no image.
     for index, path in enumerate(paths):
-        header, problem = _read_header(directory / path)
+        header, problem = headers[index], header_problems[index]
         view = attributes[index].view or normalize_view(header.view) or options.assume_view or ""
         header = header._replace(view=view, modality=header.modality or attributes[index].modality)
         row_indices = [row_index for _, indices in readings[index].values() for row_index in indices]
@@ -164,7 +165,9 @@ def _read_header(path: Path) -> tuple[ImageHeader, str | None]:
         return ImageHeader(), str(error)
 
 
-def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options: SourceOptions) -> Iterator[_Row]:
+def _iterate_rows(
+    table: LabelTable, directory: Path, paths: list[str], headers: Sequence[ImageHeader], options: SourceOptions
+) -> Iterator[_Row]:
     def find_columns(option: str | None, default_names: tuple[str, ...]) -> list[int]:
         indices = (table.find_column([name]) for name in ([option] if option else default_names))
         return [index for index in indices if index is not None]
@@ -178,7 +181,7 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
     split_indices, modality_indices = find_columns(None, SPLIT_COLUMNS), find_columns(None, MODALITY_COLUMNS)
     patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
     if table.has_row_per_study:
-        study_index = StudyIndex(paths, (_read_header(directory / path)[0] for path in paths))
+        study_index = StudyIndex(paths, headers)
         id_indices = find_columns(None, STUDY_UID_COLUMNS) or [table.key_index], find_columns(None, ACCESSION_COLUMNS)
         patient_ids = {canonicalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
     else:
