@@ -22,7 +22,7 @@ from padsum.learning.model import create_model
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
-from padsum.protocol.messages import Hello, Status, StockReport
+from padsum.protocol.messages import BudgetReport, Hello, Status, StockReport
 from padsum.replication.messages import ReplicaStatus, ReplicationStatus
 
 REPEAT_COUNT = 5
@@ -44,7 +44,7 @@ def create_leader(config, hospital_count, hub_count):
     leader = Leader(1, state, ModelHistory(model), {}, config.policy, config.rounds, now)
     for hospital_id in range(hospital_count):
         leader.handle_hello(hospital_id, Hello(1, bytes(16), True, 1, model.digest), now)
-        status = Status(0, model.task.task_id, True, remaining_cost=generator.uniform(1, 9))
+        status = Status(0, model.task.task_id, True, budget=BudgetReport(generator.uniform(1, 9)))
         rates = generator.uniform(5e3, 15e3, (hospital_count - 1 - hospital_id) * (hospital_id < hub_count))
         report = StockReport(0, 1, *(values.astype("<f4").tobytes() for values in (100 * rates, rates)))
         for message in (status, report):

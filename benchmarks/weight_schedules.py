@@ -53,7 +53,7 @@ class Sums:
 
     def __init__(self, model: GlobalModel, dataset: Dataset) -> None:
         self.target, self.other, *_ = create_contributors(model.job, [dataset] * HOSPITAL_COUNT)
-        self.model = model = forge_progress(model, spent_costs={}, participation={}, closed_round_count=0)
+        self.model = model = forge_progress(model, spent_costs={}, closed_round_count=0)
         self._rows: list[Values] = []
         self.is_target_recognized = False
         # Versions near the job's end may spend all of a budget at full weight, and each resets the count of attempts.

@@ -7,10 +7,10 @@ import subprocess
 import sys
 
 from padsum.launcher.process import stop_processes
-from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.weights import load_weights
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
+from tests.support.costs import continue_job
 from tests.support.waiting import wait_until
 
 COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
@@ -34,7 +34,7 @@ def list_jobs(directory):
     return [(job["number"], job["name"]) for job in json.loads(run_padsum("job", "list", directory, "--json").stdout)]
 
 
-def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path):
+def test_recovery_lists_the_lost_job_and_ends_the_stopped_one(tmp_path):
     with start_cluster(tmp_path) as cluster:
         directory, backup_directory, model_path = cluster.directory, tmp_path / "backup", tmp_path / "m.safetensors"
         cluster.wait_for_rounds(2)
@@ -65,7 +65,7 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
 
         output = wait_until(read_refused_recovery, "the hospitals' entries are listed")
         assert f"The job with ID {lost_job_id} is lost" in output
-        assert f"Job 1 ('job') returns to {expected_weights.round_count} of 100000 rounds" in output
+        assert f"Job 1 ('job') ends after {expected_weights.round_count} of 100000 rounds" in output
         assert "may lack later ones" in run_padsum("export", directory, "-o", model_path, "--overwrite").stderr
         assert load_weights(model_path).parameters.tobytes() == expected_weights.parameters.tobytes()
 
@@ -74,10 +74,9 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
         status = cluster.wait_for_status(
             lambda status: all(item.state in ("idle", "ready") for item in status.hospitals), "all hospitals are back"
         )
-        assert (status.job_state, status.job.round_count) == ("paused", expected_weights.round_count)
+        assert (status.job_state, status.job.round_count) == ("stopped", expected_weights.round_count)
         run_padsum("export", directory / "hospital-1", "-o", model_path, "--overwrite")
         assert load_weights(model_path).job.name == "job"
-        run_padsum("job", "stop", directory)
         start_job(cluster, "next")
         cluster.wait_for_inclusion(1)
         assert list_jobs(directory) == [(1, "job"), (3, "next")]
@@ -119,14 +118,14 @@ def test_recovery_returns_to_the_last_model_whose_files_remain(tmp_path):
         wait_until(lambda: "has an intact model of the last job" in run_recovery(), "the recovery is refused")
         (tmp_path / "blobs").rename(blob_directory)
         wait_until(lambda: "Hospitals have seen round" in run_recovery(), "the hospitals' entries are listed")
-        assert f"returns to {expected_weights.round_count} of 100000 rounds, because" in run_recovery("--yes")
+        assert f"ends after {expected_weights.round_count} of 100000 rounds, because" in run_recovery("--yes")
 
         run_padsum("export", directory, "-o", model_path, "--overwrite")
         assert load_weights(model_path).parameters.tobytes() == expected_weights.parameters.tobytes()
         [job] = cluster.call_operator(lambda client: client.list_jobs())
-        assert (job.status, job.round_count) == ("paused", expected_weights.round_count)
+        assert (job.status, job.round_count) == ("stopped", expected_weights.round_count)
         assert "have pruned or lost" in run_padsum("backup", directory, tmp_path / "backup").stdout
-        run_padsum("job", "resume", directory)
+        continue_job(run_padsum("job", "resume", directory, expected_exit_code=1).stderr, tmp_path)
         cluster.wait_for_rounds(2)
         cluster.nodes[kept_name].kill()
         shutil.rmtree(directory / kept_name / "data")
@@ -139,7 +138,7 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
         return result.stdout + result.stderr
 
     def is_ledger_restored():
-        return PrivacyLedger(directory / "hospital-0/data" / LEDGER_NAME).get_lifetime_cost() >= lost_cost
+        return PrivacyLedger(directory / "hospital-0/data" / LEDGER_NAME).get_lifetime_cost() >= lost_cost > 0
 
     with start_cluster(tmp_path) as cluster:
         directory, backup_directory = cluster.directory, tmp_path / "backup"
@@ -168,7 +167,7 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
         assert "Job 1 is discarded" in run_padsum("recover", directory, "--yes", "--discard-job").stdout
 
         wait_until(is_ledger_restored, "hospital-0 is charged for the discarded job")
+        run_padsum("backup", directory, tmp_path / "backup-without-a-model")
         start_job(cluster, "next")
-        assert cluster.get_status().job.lost_costs[lost.job_id]["train"] >= lost_cost > 0
-        assert list_jobs(directory) == [(1, None), (2, "placeholder"), (3, "next")]
+        assert list_jobs(directory) == [(1, None), (2, "next")]
         run_padsum("backup", directory, backup_directory)

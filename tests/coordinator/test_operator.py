@@ -51,9 +51,9 @@ async def test_model_of_a_halted_job_has_the_epsilon_of_its_abandoned_rounds(tmp
     service, term = create_job_service(tmp_path, model, closed_round_count=3)
     await service.handle_request(SetJobStatus(status))
     halted = load_model(term.commit_change.call_args.args[1].serialize())
-    expected_epsilon = compute_spent_epsilon(model.progress, 3)
+    expected_epsilon = compute_spent_epsilon(model.progress.charge_attempts(3))
     assert compute_spent_epsilon(halted.progress) == expected_epsilon > compute_spent_epsilon(model.progress)
-    assert advance_model(halted, closed_count=3).spent_cost == advance_model(model, closed_count=3).spent_cost
+    assert advance_model(halted).spent_cost == advance_model(model, closed_count=3).spent_cost
 
 
 async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):

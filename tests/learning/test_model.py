@@ -152,13 +152,6 @@ def test_finished_job_can_be_signed_again_but_not_changed():
         model.update_job(replace(model.job, learning_rate=0.123))
 
 
-def test_new_job_repeats_no_more_than_the_previous_budget():
-    previous = create_model(build_job()).progress
-    forged = replace(previous, job_id="ab", budget=1e9, spent_costs={"train": 1e9})
-    costs = create_model(build_job(), previous=forged).progress.signed_job.decode_statement().earlier_costs
-    assert costs == {previous.job_id: {"train": previous.budget, "validation": 0, "test": 0}}
-
-
 def test_plan_with_other_noise_than_the_hospitals_model_is_refused():
     model = create_model(build_job())
     with pytest.raises(PadsumError, match="noise_deviation"):

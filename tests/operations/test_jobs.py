@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
-from padsum.coordinator.requests import NoJobError
 from padsum.datasets.policy import LabelPolicy
 from padsum.learning.job import JobSpec
 from padsum.operations.jobs import start_job, update_job
@@ -40,6 +39,5 @@ def test_configured_job_has_the_default_label_policy(tmp_path, is_signed):
 async def test_started_job_has_the_default_label_policy(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
-    client.get_progress.side_effect, client.get_remaining_costs.return_value = NoJobError, {}
-    client.list_jobs.return_value = client.get_ledger_summaries.return_value = []
+    client.list_jobs.return_value, client.get_budget_reports.return_value = [], {}
     assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).job.label_policy == LabelPolicy()

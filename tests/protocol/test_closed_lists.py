@@ -3,7 +3,7 @@
 import dataclasses
 
 from padsum.protocol import log
-from padsum.protocol.round_messages import Response
+from padsum.protocol.round_messages import Acknowledge, Response
 from tests.protocol.scripting import Script
 
 
@@ -21,7 +21,7 @@ def test_log_names_each_data_set_once_and_before_its_first_unmasking():
     for import_ids in [("a",), ("a", "b")]:
         assert reconnect_hospital(script, 0, import_ids[-1]).import_ids == import_ids[:-1]
         script.run_until(lambda expected=import_ids: script.state.job_import_ids.get(0) == expected)
-        assert script.state.last_listed_round_ids[0] > script.state.last_included_round_ids.get(0, 0)
+        assert any(entry.body.import_ids for entry in script.state.closed_entries)
         script.replace_leader()
         count = script.state.saved_round_count + 5
         script.run_until(lambda expected=count: script.state.saved_round_count >= expected)
@@ -31,10 +31,18 @@ def test_log_names_each_data_set_once_and_before_its_first_unmasking():
     assert reconnect_hospital(script, 1, "b").import_ids == ("b",)
 
 
-def test_acceptance_names_a_closed_round_that_was_abandoned():
+def test_acceptance_charges_a_closed_round_that_was_abandoned():
     script = Script(max_active_rounds=1)
     script.delay_messages(Response)
     script.run_until(lambda: script.state.abandoned_round_count, 600)
     acceptance = reconnect_hospital(script, 0, "")
     assert acceptance.included_round_id == 0
-    assert acceptance.listed_round_id in script.get_bodies(log.RoundClosed)
+    assert acceptance.job_costs["0"].costs["train"] >= len(script.get_bodies(log.RoundClosed)) > 0
+
+
+def test_acceptance_charges_an_upload_that_can_still_be_listed():
+    script = Script(max_active_rounds=1)
+    script.delay_messages(Acknowledge)
+    script.run_until(lambda: any(item.has_unlisted_upload(0) for item in script.leader.rounds.values()))
+    assert reconnect_hospital(script, 0, "").job_costs["0"].costs == {"train": 1.0}
+    assert not script.get_bodies(log.RoundClosed)

@@ -21,8 +21,7 @@ from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
 from padsum.keys.seen_ids import SeenKeyIds
 from padsum.learning.model import load_model
-from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.weights import load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
 from tests.released.recording import (

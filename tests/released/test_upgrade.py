@@ -16,7 +16,7 @@ from padsum.api import fetch_model
 from padsum.api.calls import call_coordinators, read_results
 from padsum.config.nodes import NodeConfig, list_listen_addresses, load_hospital_config, load_node_config
 from padsum.launcher.cluster import list_daemon_names
-from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.weights import load_weights, serialize_weights
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.ports import PortAllocator

@@ -9,6 +9,8 @@ import msgspec
 import numpy as np
 
 from padsum.masking.task import Task
+from padsum.protocol.costs import RoundCost
+from padsum.protocol.messages import BudgetReport
 
 TRAINING_TASK = Task("train", 6, 127)
 EVALUATION_TASK = Task("evaluate", 3, 1000)
@@ -44,6 +46,10 @@ class TinyModel:
 
     rejected_round_id = None
     spent_cost = 0.0
+    job_id = "0"
+
+    def get_round_cost(self, encoding):
+        return RoundCost(self.job_id, "train", 1e9, 1.0, 1.0)
 
     def needs_probe(self, sender_ids):
         return False
@@ -69,15 +75,16 @@ class Contributor:
     """A fifth of the updates are zero, which shows a missing mask, and a fifth are at the bound."""
 
     import_id = ""
+    former_hospital_ids = ()
 
     def __init__(self, generator, checker, process):
         self._generator, self._checker, self._process = generator, checker, process
 
-    def check_job(self, model, closed_round_count):
+    def check_job(self, model):
         pass
 
-    def summarize_ledger(self, model):
-        return None
+    def synchronize_costs(self, job_costs, model, closed_round_count):
+        pass
 
     def set_trust(self, authority_certificate, roster):
         pass
@@ -88,8 +95,8 @@ class Contributor:
     def get_weight(self, model):
         return 1.0
 
-    def get_remaining_cost(self):
-        return 1.0
+    def build_budget_report(self):
+        return BudgetReport(1.0)
 
     def compute(self, model):
         length, bound = model.task.length, model.task.bound

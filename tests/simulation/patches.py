@@ -13,13 +13,14 @@ from nacl.exceptions import BadSignatureError
 
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
-from padsum.coordinator.job_changes import pause_recovered_job
+from padsum.coordinator.job_changes import end_interrupted_job
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from padsum.protocol.log import JobChanged
 from tests.simulation.aggregator_faults import create_faulty_uploads_type
 from tests.simulation.devices import patch_key_client
+from tests.simulation.learning import TinyModel
 
 
 class HashKey:
@@ -57,17 +58,18 @@ def _build_replacements(simulation):
             simulation.faults.handle_trigger("arithmetic", timeline.process)
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
-    async def pause_and_resume_job(leadership, state, models):
-        """The operator resumes a recovered job at once. The next leader does so if this one fails in between."""
+    async def end_and_continue_job(leadership, state, models, archive):
+        """The operator continues an ended job at once. The next leader does so if this one fails in between."""
         # The simulated operator accepts any earlier model.
         models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
-        await pause_recovered_job(leadership, state, models)
-        if (state := leadership._witnesses._store.state).job_status == "paused":
-            model = (await models.get_history(state)).model
-            await leadership.commit(JobChanged("running", model.digest, is_new_job=False), [model.serialize()])
+        await end_interrupted_job(leadership, state, models, archive)
+        if (state := leadership._witnesses._store.state).job_status in (None, "stopped"):
+            history = await models.get_history(state)
+            model = history.model if history else models.load_model(TinyModel().serialize())
+            await leadership.commit(JobChanged("running", model.digest, is_new_job=not history), [model.serialize()])
 
     return {
-        "coordinator.daemon.pause_recovered_job": pause_and_resume_job,
+        "coordinator.daemon.end_interrupted_job": end_and_continue_job,
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,

@@ -1,7 +1,6 @@
 """A coordinator with real credentials that sends whatever a test tells it to, and keeps all that it receives."""
 
 import asyncio
-import math
 from collections import defaultdict
 
 import numpy as np
@@ -19,6 +18,7 @@ from padsum.protocol.assignments import create_planned_round
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
 from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
+from padsum.protocol.messages import BudgetReport
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.signing import compute_digest
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
@@ -212,7 +212,7 @@ class LyingCoordinator:
                 self.send_acceptance([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = replace(
-                    message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf, weight=1.0, ledger=None
+                    message, plan_round_id=0, training_s=0.0, weight=1.0, budget=BudgetReport()
                 )
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)

@@ -98,13 +98,16 @@ class BenchNode:
         )
 
     def _create_contributor(self, config: HospitalConfig) -> "Contributor":
+        from padsum.hospital.ledger_copies import open_ledger
         from padsum.learning.contributor import create_contributor
 
         scenario, hospital_id = self._scenario, config.hospital_id
         has_data = scenario.training.data is not None
         trainer = None if has_data else synthetic.RandomTrainer(scenario, hospital_id, self._recorder.boot_index)
         usual_delay_s = 0.0 if has_data else synthetic.draw_training_duration(scenario, hospital_id)
-        contributor = create_contributor(config.learning, config.policy, config.data_directory, hospital_id, trainer)
+        contributor = create_contributor(
+            config.learning, config.policy, config.data_directory, hospital_id, trainer, open_ledger(config)
+        )
         compute = contributor.compute
 
         def compute_after_delay(model: Any) -> Any:

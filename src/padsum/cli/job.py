@@ -33,12 +33,19 @@ def start_job(
     weights_path: Annotated[
         Path | None, typer.Option("--initial-model", help="Start from this output of `padsum export`.")
     ] = None,
+    has_same_settings: Annotated[
+        bool, typer.Option("--same-settings", help="Take the job keys of --initial-model in place of the defaults.")
+    ] = False,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
     from padsum import api
     from padsum.operations import jobs
+    from padsum.operations.continuation import read_job_settings
 
-    job = jobs.build_job(job_path, assignments, data_directory=data_directory)
+    if has_same_settings and weights_path is None:
+        raise typer.BadParameter("--same-settings needs --initial-model")
+    base_job = read_job_settings(weights_path) if has_same_settings and weights_path else None
+    job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
     model = api.start_job(directory, job, weights_path, typer.echo)
     typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
     typer.echo(_describe_privacy(model.progress))
@@ -51,9 +58,13 @@ def update_job(
     """Change the given keys of the current job, if any, and sign it. Its parameters and spent budget stay."""
     from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
+    from padsum.operations.continuation import change_job
 
     progress = call_coordinators(
-        directory, lambda client: jobs.update_job(client, job_path, assignments, typer.echo, _review_job)
+        directory,
+        lambda client: change_job(
+            client, directory, jobs.update_job(client, job_path, assignments, typer.echo, _review_job)
+        ),
     )
     typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
     if not progress.is_finished:
@@ -73,8 +84,9 @@ def pause_job(directory: OperatorArgument) -> None:
 def resume_job(directory: OperatorArgument) -> None:
     """Continue a paused job."""
     from padsum.api.calls import call_coordinators
+    from padsum.operations.continuation import change_job
 
-    call_coordinators(directory, lambda client: client.set_job_status("running"))
+    call_coordinators(directory, lambda client: change_job(client, directory, client.set_job_status("running")))
     typer.echo("The job is running.")
 
 

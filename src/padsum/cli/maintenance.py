@@ -164,7 +164,8 @@ def recover_log(
     from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem, find_leader_status
-    from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery, sign_placeholder_job
+    from padsum.operations.continuation import describe_continuation
+    from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
     if (problem := describe_problem(statuses)) is None:
@@ -181,8 +182,7 @@ def recover_log(
     # The remaining log may lack a removal or a revocation.
     call_coordinators(directory, lambda client: client.offer_roster(load_operator_config(directory).signed_roster))
     if not call_coordinators(directory, lambda client: force_recovery(client, plan)):
-        print("The coordinators have found a leader without a forced recovery. Nothing was given up or paused.")
-    elif plan.discards_job and call_coordinators(directory, sign_placeholder_job):
-        print("The coordinators have a leader again. Start the next job with `padsum job start`.")
+        print("The coordinators have found a leader without a forced recovery. Nothing was given up.")
     else:
-        print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")
+        print("The coordinators have a leader again.")
+        print(describe_continuation(directory, plan.ended_job) or "Start the next job with `padsum job start`.")

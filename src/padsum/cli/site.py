@@ -7,6 +7,8 @@ from typing import Annotated
 
 import typer
 
+from padsum.cli.arguments import YesOption
+
 SiteArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The hospital's own bundle.")]
 ProxyOption = Annotated[
     str | None, typer.Option(metavar="URL", help='http://[USER:PASSWORD@]HOST:PORT, or "". Default: HTTPS_PROXY.')
@@ -118,6 +120,25 @@ def leave_federation(bundle_directory: SiteArgument) -> None:
 
     set_state(config := load_hospital_config(bundle_directory), "left")
     print(f"{config.name} has left. Its daemon tells the operators; stop it once the authority has removed the site.")
+
+
+@app.command("confirm-ledger")
+def confirm_ledger(
+    bundle_directory: SiteArgument,
+    job_ids: Annotated[list[str] | None, typer.Option("--job", metavar="ID", help="Only this job. Repeatable.")] = None,
+    yes: YesOption = False,
+) -> None:
+    """Count jobs at this site's own charges, in place of a whole budget or the coordinators' figure. Stop it first."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site_ledger import confirm_charges
+
+    def review_changes(text: str) -> None:
+        print(text)
+        if not yes:
+            typer.confirm("Does this ledger hold every upload of these jobs?", abort=True)
+
+    job_count = confirm_charges(load_hospital_config(bundle_directory), job_ids or (), review_changes)
+    print("Saved. Start the hospital again." if job_count else "Every job already counts at this site's own charges.")
 
 
 @app.command("sent")

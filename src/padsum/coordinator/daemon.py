@@ -11,7 +11,7 @@ from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
-from padsum.coordinator.job_changes import pause_recovered_job, replace_discarded_job
+from padsum.coordinator.job_changes import end_interrupted_job
 from padsum.coordinator.models import ModelStore, create_configured_model
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
@@ -22,7 +22,7 @@ from padsum.events import LeadershipGained, MessageRefused, Observer
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
-from padsum.protocol.log import JobChanged, JobStatus, RosterChanged, RoundClosed
+from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.environment import Environment
@@ -185,12 +185,11 @@ class Coordinator:
         config, replica = self._config, self.replica
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))
-        if replica.state.job_status is None and config.job is not None:
+        # A forced recovery to an empty log has ended the configured job, which hospitals may have run.
+        if replica.state.job_status is None and config.job is not None and not replica.state.forced_recovery_term:
             model = await asyncio.to_thread(self._environment.create_model, config, config.job)
-            status: JobStatus = "paused" if replica.state.forced_recovery_term else "running"
-            await leadership.commit(JobChanged(status, model.digest, is_new_job=True), [model.serialize()])
-        await replace_discarded_job(leadership, replica.state, self._models, self.operators.archive)
-        await pause_recovered_job(leadership, replica.state, self._models)
+            await leadership.commit(JobChanged("running", model.digest, True, model.job_id), [model.serialize()])
+        await end_interrupted_job(leadership, replica.state, self._models, self.operators.archive)
         state = replica.state
         masked_sums = {}
         for entry in state.closed_entries:

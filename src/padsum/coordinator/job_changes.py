@@ -1,65 +1,88 @@
-"""The entries about jobs that a leader commits after a forced recovery, before its term serves operators."""
+"""The entries that end a job after a forced recovery or an upgrade. A leader commits them before its first round."""
 
 import asyncio
 
+import msgspec
+from msgspec.structs import replace
+
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import ModelStore
-from padsum.coordinator.placeholder import create_placeholder_model
 from padsum.coordinator.replica import RoundLeadership
-from padsum.protocol.log import JobChanged, JobStatus, LogRecovered, LogState
+from padsum.coordinator.requests import JobInfo, PrunedError
+from padsum.learning.model import ReplayedModel, load_model
+from padsum.legacy.costs import upgrade_costs
+from padsum.protocol.costs import JobCosts, PrivacyCosts
+from padsum.protocol.log import CostsMigrated, JobChanged, LogRecovered, LogState, RoundAbandoned
 from padsum.protocol.model import Model
 from padsum.replication.errors import BlobUnavailableError
 
 MISSING_BLOB_DELAY_S = 5.0
 
 
-async def replace_discarded_job(
+async def end_interrupted_job(
     leadership: RoundLeadership, state: LogState, models: ModelStore, archive: Archive
 ) -> None:
-    """Commit a stopped placeholder job if no model of the last job remains, and the operator has discarded that job."""
-    if not _is_job_reissued(state) or models.accepted_loss.discarded_digest != state.version.digest:
-        return
-    await asyncio.sleep(MISSING_BLOB_DELAY_S)
-    if await models.find_recoverable_model() is None:
-        model = await create_placeholder_model(archive)
-        await leadership.commit(JobChanged("stopped", model.digest, is_new_job=True), [model.serialize()])
+    """Stop a job that a forced recovery has reissued, or that an earlier release has started.
 
-
-async def pause_recovered_job(leadership: RoundLeadership, state: LogState, models: ModelStore) -> None:
-    """Pause a job that a forced recovery has reissued, because the lost entries may have stopped or replaced it.
-
-    Every leader calls this before its first round, so a crash after the recovery's entry cannot skip it. If the
-    recovered log lacks a blob of its last model, the job returns to the last model that remains. Raise
-    BlobUnavailableError if that is earlier than the model that the operator has accepted.
+    Every leader calls this, so a crash cannot skip it. If the recovered log lacks a blob of its last model, the job
+    ends with the last model that remains, or with none if the operator has discarded it. Raise BlobUnavailableError if
+    that is more than the operator has agreed to lose.
     """
-    if not _is_job_reissued(state):
+    if not state.version.digest:
         return
+    is_recovered = state.version_entry is not None and isinstance(state.version_entry.body, LogRecovered)
     try:
         history = await models.get_history(state)
-        model = history.model if history is not None and state.job_status == "running" else None
+        model, is_stored = history.model if history else None, True
     except BlobUnavailableError:
-        if (model := await _find_accepted_model(state, models)) is not None:
-            # A peer that has just restarted may still supply the blob.
-            await asyncio.sleep(MISSING_BLOB_DELAY_S)
-            model = await _find_accepted_model(state, models)
-        if model is None:
+        if not (is_recovered and await _is_loss_accepted(state, models, await models.find_recoverable_model())):
             raise
-    if model is not None:
-        status: JobStatus = "stopped" if state.job_status == "stopped" else "paused"
-        await leadership.commit(JobChanged(status, model.digest, is_new_job=False), [model.serialize()])
+        # A peer that has just restarted may still supply the blob.
+        await asyncio.sleep(MISSING_BLOB_DELAY_S)
+        model, is_stored = await models.find_recoverable_model(), False
+        if not await _is_loss_accepted(state, models, model):
+            raise
+    if not (is_recovered or isinstance(model, ReplayedModel)):
+        return
+    if not state.privacy_costs.jobs and (costs := await _read_earlier_costs(state, archive, is_recovered)):
+        await leadership.commit(CostsMigrated(costs))
+    for round_id in state.active_round_ids:
+        await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job"))
+    if model is None:
+        await leadership.commit(JobChanged("stopped", b"", is_new_job=False))
+    elif state.job_status != "stopped" or not is_stored:
+        await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
 
 
-def _is_job_reissued(state: LogState) -> bool:
-    entry = state.version_entry
-    return state.job_status is not None and entry is not None and isinstance(entry.body, LogRecovered)
-
-
-async def _find_accepted_model(state: LogState, models: ModelStore) -> Model | None:
+async def _is_loss_accepted(state: LogState, models: ModelStore, model: Model | None) -> bool:
     """A blob that has become available since the operator's request makes the loss smaller than `accepted_loss`."""
-    model, loss = await models.find_recoverable_model(), models.accepted_loss
-    is_accepted = model is not None and (
-        model.digest in (state.version.digest, loss.remaining_digest)
-        or loss.discarded_digest == state.version.digest
-        or await models.is_later_model(model.digest, loss.remaining_digest)
+    loss = models.accepted_loss
+    return loss.discarded_digest == state.version.digest or (
+        model is not None
+        and (
+            model.digest in (state.version.digest, loss.remaining_digest)
+            or await models.is_later_model(model.digest, loss.remaining_digest)
+        )
     )
-    return model if is_accepted else None
+
+
+async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: bool) -> PrivacyCosts | None:
+    """Return the costs in the last model that remains of an earlier release's log."""
+    jobs = await archive.list_jobs()
+    for job in reversed(jobs):
+        if isinstance(model := await _find_last_model(archive, job), ReplayedModel):
+            fields = upgrade_costs(model.frozen.progress, state.job_closed_round_count if job is jobs[-1] else 0)
+            costs = msgspec.convert(fields, dict[str, JobCosts])
+            is_interrupted = is_recovered and job is jobs[-1] and job.status != "stopped"
+            if is_interrupted or model.digest != job.version_digest:
+                costs[model.job_id] = replace(costs[model.job_id], state="lost")
+            return PrivacyCosts(costs)
+    return None
+
+
+async def _find_last_model(archive: Archive, job: JobInfo) -> Model | None:
+    """Any error but a missing blob propagates, since the job's costs would be dropped for good."""
+    try:
+        return load_model((await archive.get_model(job_number=job.number)).model)
+    except (BlobUnavailableError, PrunedError):
+        return await archive.find_recoverable_model(job)

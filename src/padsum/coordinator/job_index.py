@@ -146,11 +146,15 @@ def _apply_entry(jobs: list[JobInfo], entry: Entry, roster_index: int) -> None:
             for job in jobs
         ]
         return
+    if isinstance(body, JobChanged) and not body.model_digest:
+        jobs[-1] = replace(jobs[-1], status="ended")
+        return
     if isinstance(body, JobChanged):
         if body.is_new_job or not jobs:
             jobs.append(JobInfo(1, entry.wall_time))
         # After a recovery, this can be an earlier model of the job.
         job = replace(jobs[-1], name=None, status=body.status, uncounted_index=entry.index)
+        job = replace(job, job_id=body.job_id or job.job_id)
     elif isinstance(body, RoundSaved) and jobs:
         job = jobs[-1]
         round_count = job.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count

@@ -36,9 +36,9 @@ class ModelStore:
         self._lock = asyncio.Lock()
 
     async def get_history(self, state: LogState) -> ModelHistory | None:
-        """Return the history that ends at `state.version`, or None before the first job. It is safe to cancel."""
+        """Return the history that ends at `state.version`, or None if that has no model. It is safe to cancel."""
         async with self._lock:
-            if state.job_status is None:
+            if not state.version.digest:
                 return None
             min_index = max(state.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
             if self._history is not None and min_index <= self.entry_index <= state.version.entry_index:
@@ -95,6 +95,8 @@ def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalMo
 
 
 async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader) -> ModelHistory:
+    if not digest:
+        raise BlobUnavailableError("a recovery has discarded the job, because no model of it remained")
     return ModelHistory(load_model(await log.read_blob(digest)))
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator import ledgers, maintenance_requests, requests
+from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import ModelStore, find_recoverable_model
 from padsum.coordinator.monitoring.builder import StatusBuilder
@@ -244,7 +244,7 @@ class OperatorService:
                 job = replace(
                     jobs[-1], name=model.job.name, job_id=model.progress.job_id, planned_round_count=model.job.rounds
                 )
-                summary = replace(summary, jobs=[*jobs[:-1], job], job_revision=model.progress.revision)
+                summary = replace(summary, jobs=[*jobs[:-1], job], job_privacy=model.job.privacy)
                 return replace(summary, earlier_round_count=earlier_round_count)
         return summary
 
@@ -281,22 +281,16 @@ class OperatorService:
         self, term: LeaderTerm, request: requests.LeaderRequest, is_awaited: Callable[[], bool]
     ) -> object:
         match request:
-            case requests.GetRemainingCosts():
+            case requests.GetBudgetReports():
                 sessions = {
                     member_id: term.leader.sessions.get_session(member_id)
                     for member_id in term.leader.sessions.member_ids
                 }
-                return {
-                    member_id: item.status.remaining_cost
-                    for member_id, item in sessions.items()
-                    if item and item.status
-                }
-            case requests.GetLedgerSummaries():
-                return list(ledgers.collect_summaries(term.leader).values())
+                return {member_id: item.status.budget for member_id, item in sessions.items() if item and item.status}
             case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
             case requests.GetProgress(None):
-                return ledgers.get_reported_progress(term.leader, _require_model(term).progress)
+                return _require_model(term).progress
             case requests.ChangeRoster(signed_roster):
                 try:
                     await self._change_roster(term, signed_roster)
@@ -338,13 +332,11 @@ class OperatorService:
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
                 raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
-            if request.previous_position is not None:
-                progress = _require_model(term).progress.charge_unsaved_rounds(term.leader.state.job_closed_round_count)
-                if progress.position != request.previous_position:
-                    raise requests.OutdatedCostsError(f"job {progress.job.name!r} has changed meanwhile")
-            model = ledgers.record_job_start(term.leader, load_model(request.model))
+            model = load_model(request.model)
+            if model.job_id in term.leader.state.privacy_costs.jobs:
+                raise requests.JobStateError(f"job_id={model.job_id} has already been started")
             choose_round_field(model.task, len(term.leader.sessions.member_ids))
-            await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
+            await term.commit_change(JobChanged("running", model.digest, True, model.job_id), model)
             return
         model = _require_model(term)
         if isinstance(request, requests.SetJobStatus):
@@ -357,19 +349,12 @@ class OperatorService:
         )
         if status is None or (status == "stopped" and not is_neutral):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
-        if request == requests.SetJobStatus("running"):
-            await ledgers.wait_for_summaries(term.leader, model.progress, self._config.policy.min_participants)
-            ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
-        closed_round_count = term.leader.state.job_closed_round_count
-        progress = ledgers.add_lost_costs(term.leader, model.progress).record_closed_count(closed_round_count)
-        if status == "paused" and request == requests.SetJobStatus("running"):
-            ledgers.check_remaining_budget(term.leader.state, progress)
-        model = model.replace_progress(progress)
+        model = model.replace_progress(model.progress.charge_attempts(term.leader.state.job_closed_round_count))
         if isinstance(request, requests.UpdateJob):
-            model = await asyncio.to_thread(model.update_job, request.signed_job, closed_round_count)
+            model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:
             status = request.status
-        await term.commit_change(JobChanged(status, model.digest, is_new_job=False), model)
+        await term.commit_change(JobChanged(status, model.digest, False, model.job_id), model)
 
 
 def _require_model(term: LeaderTerm) -> GlobalModel:

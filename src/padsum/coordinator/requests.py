@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from padsum.coordinator.maintenance_requests import GetLogPosition
+from padsum.learning.job import PrivacySettings
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
@@ -23,10 +24,6 @@ class NoJobError(RemoteError):
 
 class JobStateError(RemoteError):
     """The job's status does not permit the request."""
-
-
-class OutdatedCostsError(RemoteError):
-    """The previous job has had a round since its costs were signed into the new one."""
 
 
 class PrunedError(RemoteError):
@@ -73,12 +70,8 @@ class GetLatestRoster(BaseRequest, frozen=True):
     """Any coordinator replies with the latest SignedRoster that it has seen."""
 
 
-class GetRemainingCosts(BaseRequest, frozen=True):
-    """Replies with what is left of the lifetime privacy budget of each connected hospital."""
-
-
-class GetLedgerSummaries(BaseRequest, frozen=True):
-    """Replies with the LedgerSummary of each connected hospital, or with none if no recovery was ever forced."""
+class GetBudgetReports(BaseRequest, frozen=True):
+    """Replies with the BudgetReport of each connected hospital, by hospital ID."""
 
 
 class ListJobs(BaseRequest, frozen=True):
@@ -96,13 +89,9 @@ class GetAggregate(BaseRequest, frozen=True):
 
 
 class StartJob(BaseRequest, frozen=True):
-    """`model` is the serialized initial model, which contains the JobSpec.
-
-    `previous_position` is the `JobProgress.position` whose costs the model's statement repeats.
-    """
+    """`model` is the serialized initial model, which contains the JobSpec."""
 
     model: bytes
-    previous_position: tuple[str, int | None, int] | None = None
 
 
 class UpdateJob(BaseRequest, frozen=True):
@@ -129,7 +118,7 @@ class ChangeRoster(BaseRequest, frozen=True):
 
 
 ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
-LeaderQuery = ArchiveQuery | GetRemainingCosts | GetLedgerSummaries
+LeaderQuery = ArchiveQuery | GetBudgetReports
 LeaderRequest = LeaderQuery | StartJob | UpdateJob | SetJobStatus | ChangeRoster
 
 
@@ -197,7 +186,7 @@ class JobInfo(msgspec.Struct, frozen=True):
 class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_task_ids`.
 
-    `wall_time` and `round_id` are those of the last model version. `job_revision` is the last job's, if readable.
+    `wall_time` and `round_id` are those of the last model version. `job_privacy` is the last job's, if readable.
     If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
     `remaining_digest` is that of its last model that can be rebuilt.
     """
@@ -206,7 +195,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     wall_time: float | None
     round_id: int
     jobs: list[JobInfo]
-    job_revision: int | None = None
+    job_privacy: PrivacySettings | None = None
     has_model: bool = True
     earlier_round_count: int | None = None
     remaining_digest: bytes | None = None

@@ -13,14 +13,11 @@ from padsum.config.site import (
     read_site_settings,
 )
 from padsum.errors import ConfigError
-from padsum.hospital.additive_jobs import restore_summed_costs
 from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
+from padsum.hospital.ledger_copies import open_ledger
 from padsum.hospital.sent_log import read_totals
-from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
-from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.protocol.key_messages import KeyProblem
 from padsum.protocol.messages import Abstention
 from padsum.storage import decode_with_checksum
@@ -105,6 +102,8 @@ class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
     lifetime_epsilon: float
     lifetime_epsilon_limit: float | None
     unprotected_job_count: int = 0
+    # These count at their whole budgets, until `padsum site confirm-ledger`.
+    uncertain_job_ids: tuple[str, ...] = ()
 
 
 def read_stored_status(config: HospitalConfig) -> DaemonStatus:
@@ -133,13 +132,10 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         )
     if daemon_state == "running" and daemon.has_unreadable_decisions:
         consent = Consent("paused")
-    totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
-    if daemon_state != "running":
-        restore_unprotected_jobs(ledger, config.data_directory)
-        restore_summed_costs(ledger, config)
+    totals, ledger = read_totals(config.data_directory), open_ledger(config)
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:
-        job_cost = ledger.list_highest_costs().get(job.job_id, 0.0)
+        job_cost = ledger.get_account(job.job_id).spent_cost
         job_epsilon = compute_epsilon(job_cost, job.settings.privacy.delta)
     fields = msgspec.structs.asdict(daemon)
     fields["sent_bytes"] = max(daemon.sent_bytes, totals.sent_bytes)
@@ -162,5 +158,6 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         job_epsilon=job_epsilon,
         lifetime_epsilon=compute_epsilon(ledger.get_lifetime_cost(), privacy.delta),
         lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
-        unprotected_job_count=len(ledger.unprotected_job_ids),
+        unprotected_job_count=len(ledger.list_unprotected_jobs()),
+        uncertain_job_ids=tuple(key for key, account in ledger.accounts.items() if account.state == "uncertain"),
     )

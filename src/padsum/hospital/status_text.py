@@ -52,6 +52,8 @@ def _iterate_rows(status: SiteStatus) -> Iterator[tuple[str, str]]:
     if count := status.unprotected_job_count:
         lifetime = f"UNBOUNDED after {count} job{'s' * (count > 1)} without privacy; the others have spent {lifetime}"
     yield "Privacy", f"{job_budget}lifetime epsilon {lifetime}"
+    for job_id in status.uncertain_job_ids:
+        yield "", f"job {job_id} counts at its whole budget; see `padsum site confirm-ledger`"
     if status.metrics_port:
         yield "Metrics", f"http://127.0.0.1:{status.metrics_port}/metrics"
 

@@ -5,7 +5,6 @@ from datetime import UTC, datetime
 
 import msgspec
 from cryptography import x509
-from msgspec.structs import replace
 
 from padsum.datasets.dataset import DataError, Dataset, check_patients
 from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict
@@ -70,14 +69,6 @@ class JobVerifier:
         if signed_digest and not progress.round_count and compute_parameter_digest(model.parameters) != signed_digest:
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
         self._verified_progress = progress
-
-    def is_authentic(self, progress: JobProgress) -> bool:
-        """Return whether an operator has signed the job, even one whose key has since been revoked or has expired."""
-        try:
-            verify_progress(progress, self._trust and (self._trust[0], replace(self._trust[1], revoked_keys=())))
-        except JobRefusedError:
-            return False
-        return True
 
     def check_expiry(self, signed_job: SignedJob) -> None:
         """Call for a verified statement that this hospital has not accepted yet. A signature proves no time."""

@@ -3,7 +3,7 @@
 import math
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,8 +24,7 @@ from padsum.learning.admission import (
 )
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
-from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
-from padsum.learning.job import BUILTIN_TRAINER, JobSpec
+from padsum.learning.job import BUILTIN_TRAINER
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
@@ -33,7 +32,8 @@ from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.accounting import get_overlap_weight
 from padsum.learning.privacy.budget import HospitalBudget
-from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight, get_max_norm
+from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight
+from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import JobProgress, RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
@@ -41,7 +41,8 @@ from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
 from padsum.learning.upload_noise import UploadNoise
 from padsum.masking.policy import Policy
-from padsum.protocol.messages import LedgerSummary
+from padsum.protocol.costs import SiteCosts
+from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import Roster
 from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import create_directory, write_durably
@@ -83,6 +84,7 @@ class Contributor:
         hospital_id: int,
         dataset: Dataset | None,
         trainer: Plugin | None = None,
+        ledger: PrivacyLedger | None = None,
     ) -> None:
         self._settings = settings
         self.hospital_count = policy.min_participants  # Of the roster.
@@ -91,17 +93,16 @@ class Contributor:
         self._hospital_id = hospital_id
         self._dataset = dataset
         self.import_id = "" if dataset is None else dataset.revision
+        self.former_hospital_ids = settings.former_hospital_ids
         self.logged_import_ids: tuple[str, ...] = ()  # Those of the last SessionAccepted.
         self._given_trainer = trainer
         self._plugin: tuple[tuple[str, TrainerContext, bool], Plugin] | None = None
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
-        self._budget = HospitalBudget(settings, data_directory, hospital_id)
+        self._budget = HospitalBudget(settings, data_directory, hospital_id, ledger)
         self.ledger = self._budget.ledger
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
-        # The last trained job's center. It is public, so it can fill up the low weight of a repeated centering round.
-        self._known_centers: dict[str, FloatArray] = {}
         self._data_directory = data_directory
         self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
@@ -123,30 +124,28 @@ class Contributor:
         """Return the highest weight that the budget affords for the next upload. No record affects it either."""
         return self._budget.get_weight(model.progress)
 
-    def summarize_ledger(self, model: GlobalModel | None) -> LedgerSummary:
-        return self._budget.summarize_ledger("" if model is None else model.progress.job_id)
+    def build_budget_report(self) -> BudgetReport:
+        return self._budget.build_report()
 
-    def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
-        """Raise JobRefusedError unless this hospital can take part.
+    def synchronize_costs(
+        self, job_costs: Mapping[str, SiteCosts], model: GlobalModel | None = None, closed_round_count: int = 0
+    ) -> None:
+        self._budget.synchronize_costs(job_costs)
+        if model is not None:
+            self._budget.restore_attempts(model.progress, closed_round_count)
 
-        With `closed_round_count`, the ledger may lack this hospital's uploads in any of that many rounds of the job.
-        """
-        try:
-            self._verifier.verify_model(model)
-            assert model.progress.signed_job is not None
-            if not self._budget.has_accepted(model.progress.signed_job):
-                self._verifier.check_expiry(model.progress.signed_job)
-        except JobRefusedError:
-            if closed_round_count is not None and self._verifier.is_authentic(model.progress):
-                self._budget.record_unsigned_costs(model.progress, closed_round_count)
-            raise
-        self._budget.synchronize_ledger(model.progress, closed_round_count)
-        self._budget.accept_revision(model.progress.signed_job)
+    def check_job(self, model: GlobalModel) -> None:
+        """Raise JobRefusedError unless this hospital can take part."""
+        self._verifier.verify_model(model)
+        assert model.progress.signed_job is not None
+        if not self._budget.has_accepted(model.progress.signed_job):
+            self._verifier.check_expiry(model.progress.signed_job)
+        self._budget.accept_revision(model.progress)
         self._revert_rejected_upload(model)
         check_model_format(model.progress)
         check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
-        if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
-            raise JobRefusedError(reason)
+        if not model.is_finished:
+            self._budget.check_admission(model.progress)
 
     def compute(self, model: GlobalModel) -> Contribution:
         """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this round."""
@@ -158,8 +157,6 @@ class Contributor:
         trainer = self._open_trainer(progress)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
-        if progress.kind == "training" and progress.job.has_center and progress.job.hospital_level == "label":
-            self._known_centers = {progress.job_id: model.parameters[: progress.job.feature_count].copy()}
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
         values = compute_values(model, self._dataset, trainer, self.hospital_count)
         private_kind = progress.kind if progress.job.privacy.enabled else None
@@ -213,8 +210,6 @@ class Contributor:
         if progress.split != "train" and progress.job.hospital_level == "label":
             source = noise.create_source("label weights", values)
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)
-        if progress.kind == "centering" and (center := self._known_centers.get(progress.job_id)) is not None:
-            values, weight = weight * values + (1 - weight) * _build_centering_values(progress.job, center), 1.0
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
@@ -339,23 +334,22 @@ class Contributor:
         return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))
 
 
-def _build_centering_values(job: JobSpec, center: FloatArray) -> NDArray[np.float64]:
-    """Return the largest allowed values that give `center`. Within that bound, no forged center can cause a clamp."""
-    values = np.append(center.astype(np.float64) * FEATURE_WEIGHT, COUNT_WEIGHT)
-    return np.asarray(values * (get_max_norm(job, "centering") / np.linalg.norm(values)))
-
-
 def _get_feedback_id(model: GlobalModel) -> str:
     """A forged model can keep the task ID and change the blocks, whose layout the noise depends on."""
     return f"{model.task.task_id}/{model.job.parameter_count}/{model.job.block_count}"
 
 
 def create_contributor(
-    settings: LearningSettings, policy: Policy, data_directory: Path, hospital_id: int, trainer: Trainer | None = None
+    settings: LearningSettings,
+    policy: Policy,
+    data_directory: Path,
+    hospital_id: int,
+    trainer: Trainer | None = None,
+    ledger: PrivacyLedger | None = None,
 ) -> Contributor:
     """Return the contributor of a hospital whose data set is `settings.data`."""
     create_directory(data_directory)
     dataset = None if settings.data is None else load_dataset(settings.data)
     if dataset is not None and settings.trainer != BUILTIN_TRAINER:
         pin_files(dataset)
-    return Contributor(settings, policy, data_directory, hospital_id, dataset, trainer)
+    return Contributor(settings, policy, data_directory, hospital_id, dataset, trainer, ledger)

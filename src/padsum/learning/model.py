@@ -15,7 +15,7 @@ from padsum.learning import encoding, head, rounds, step_gain
 from padsum.learning.job import JobSpec
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, SPLITS, JobProgress
+from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, JobProgress
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
@@ -23,6 +23,7 @@ from padsum.legacy.model import inputs, replay
 from padsum.legacy.model.upgrade import upgrade_progress
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
+from padsum.protocol.costs import RoundCost
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.operators import OperatorSigner
 
@@ -72,12 +73,16 @@ class GlobalModel:
         return self.progress.job
 
     @property
+    def job_id(self) -> str:
+        return self.progress.job_id
+
+    @property
     def round_count(self) -> int:
         return self.progress.round_count
 
     @property
     def spent_cost(self) -> float:
-        return self.progress.get_job_cost()
+        return self.progress.spent_cost
 
     @property
     def is_finished(self) -> bool:
@@ -113,6 +118,9 @@ class GlobalModel:
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         planned = encoding.plan_encoding(self.progress, honest_count)
         return msgspec.msgpack.encode(replace(planned, weight_limit=weight_limit))
+
+    def get_round_cost(self, round_encoding: bytes, /) -> RoundCost:
+        return self.progress.describe_round_cost(encoding.get_weight_limit(round_encoding))
 
     def build_quantizer(self, round_encoding: bytes = b"", honest_count: int | None = None) -> Quantizer:
         """Return the next round's quantizer. A hospital passes its own `honest_count`, which replaces the leader's."""
@@ -158,11 +166,10 @@ class GlobalModel:
     def replace_progress(self, progress: JobProgress) -> "GlobalModel":
         return self if progress is self.progress else GlobalModel(progress, self._arrays)
 
-    def update_job(self, update: SignedJob | JobSpec, closed_round_count: int = 0) -> "GlobalModel":
+    def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
 
         `update` is the result of `sign_update`. A plain JobSpec gives an unsigned job, which suits simulations only.
-        `closed_round_count` is the log's count for the job.
         """
         signed_job = update if isinstance(update, SignedJob) else sign_update(self.progress, update, None)
         statement = signed_job.decode_statement()
@@ -172,7 +179,7 @@ class GlobalModel:
                 f"the update is for job_id={statement.job_id} and revision={revision}, which does not follow "
                 f"job_id={self.progress.job_id} and revision={self.progress.revision}; the job has changed meanwhile"
             )
-        _check_update(self.progress.charge_unsaved_rounds(closed_round_count), job)
+        _check_update(self.progress, job)
         if self.is_finished and has_settings(self.progress, job):
             return self.replace_progress(replace(self.progress, revision=revision, signed_job=signed_job))
         progress = replace(
@@ -181,7 +188,6 @@ class GlobalModel:
             budget=calibrate_budget(job.privacy),
             revision=revision,
             signed_job=signed_job,
-            unsaved_costs=self.progress.list_unsaved_costs(),
         )
         has_new_layout = (job.bits, job.block_count) != (self.job.bits, self.job.block_count)
         if has_new_layout or job.privacy.enabled or job.control_variates:
@@ -260,10 +266,9 @@ def create_model(
     job: JobSpec,
     initial_parameters: FloatArray | None = None,
     signer: OperatorSigner | None = None,
-    previous: JobProgress | None = None,
     job_number: int = 1,
 ) -> GlobalModel:
-    """Return the first version of a new job. `previous` is the federation's last job, if it has had one.
+    """Return the first version of a new job.
 
     A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
     simulated hospitals accept the job.
@@ -279,13 +284,9 @@ def create_model(
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
     digest = compute_parameter_digest(parameters)
-    statement = JobStatement(secrets.token_hex(8), 0, job, digest, {}, job_number=job_number)
-    statement = replace(statement, has_overlap_weight=job.has_overlapping_splits or msgspec.UNSET)
+    statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
     statement = replace(statement, has_traced_variances=job.has_flower_client or msgspec.UNSET)
-    if previous is None:
-        return _build_first_version(sign_statement(statement, signer), parameters)
-    model = _build_first_version(sign_statement(add_earlier_jobs(statement, previous), signer), parameters)
-    return model.replace_progress(model.progress.merge_costs(previous.lost_costs))
+    return _build_first_version(sign_statement(statement, signer), parameters)
 
 
 def create_signed_model(signed_job: SignedJob) -> GlobalModel:
@@ -297,14 +298,10 @@ def create_signed_model(signed_job: SignedJob) -> GlobalModel:
     return _build_first_version(signed_job, parameters)
 
 
-def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | None, lost_count: int = 0) -> SignedJob:
-    """Return the next revision of the job of `progress`, with the settings `job`, which may be unchanged.
-
-    It skips the numbers of `lost_count` revisions that hospitals have accepted and a recovery has lost.
-    """
+def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | None) -> SignedJob:
+    """Return the next revision of the job of `progress`, with the settings `job`, which may be unchanged."""
     _check_update(progress, job)
-    revision = progress.revision + lost_count + 1
-    return sign_statement(replace(_get_statement(progress), revision=revision, job=job), signer)
+    return sign_statement(replace(_get_statement(progress), revision=progress.revision + 1, job=job), signer)
 
 
 def get_min_rounds(progress: JobProgress, job: JobSpec) -> int:
@@ -371,25 +368,9 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 
 
-def add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStatement:
-    """The spent costs rest on the leader's word, so none may exceed the signed budget, or else the new job's."""
-    earlier = _get_statement(previous)
-    is_signed = previous.signed_job and previous.signed_job.signature
-    budget = calibrate_budget((earlier if is_signed else statement).job.privacy)
-    costs = previous.get_patient_costs({split: min(previous.get_spent_cost(split), budget) for split in SPLITS})
-    participation = previous.get_patient_participation()
-    job_ids = [earlier.job_id] if any(costs.values()) else []
-    listed_job_ids = job_ids if earlier.job.privacy.enabled else [earlier.job_id]
-    return replace(
-        statement,
-        earlier_costs=earlier.earlier_costs | dict.fromkeys(job_ids, costs),
-        earlier_participation=earlier.earlier_participation | dict.fromkeys(listed_job_ids, participation),
-    )
-
-
 def _get_statement(progress: JobProgress) -> JobStatement:
     if progress.signed_job is None:
-        return JobStatement(progress.job_id, progress.revision, progress.job, b"", {})
+        return JobStatement(progress.job_id, progress.revision, progress.job, b"")
     return progress.signed_job.decode_statement()
 
 

@@ -1,7 +1,6 @@
 """Everything in a model version except its arrays: the round schedule, the privacy budget and the evaluations."""
 
 import math
-from collections.abc import Mapping
 from typing import Final, Literal
 
 import msgspec
@@ -10,8 +9,10 @@ from msgspec.structs import replace
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.job import JobSpec
-from padsum.learning.signed_job import Amount, Count, JobId, ParticipationCosts, SignedJob, Split
+from padsum.learning.signed_job import Count, SignedJob
+from padsum.protocol.costs import Amount, JobId, RoundCost, Split
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.weights import estimate_weight
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
@@ -23,6 +24,8 @@ COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of 
 # A hospital's later uploads on one version have falling weights, so all of them cost less than 6 rounds together.
 FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
 _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
+# On the validation split, a lower weight costs its product with this, or many sums would average out their jitter.
+_MIN_CHARGED_WEIGHT: Final = 0.75
 # One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
 _MAX_REPEATED_COST_RATIO: Final = 7 / 6
 _REPEAT_SHARE: Final = 0.75  # Of what the repeats have left. The first is by far the most likely.
@@ -70,6 +73,9 @@ class RejectedSums(msgspec.Struct, frozen=True):
 class JobProgress(msgspec.Struct, frozen=True):
     """`budget` and `spent_costs` are in the units of privacy.accounting; `budget` is 0 without privacy.
 
+    `spent_costs` is how far the schedule has used each split's budget in `closed_round_count` attempts, saved or
+    abandoned. No ledger follows it: protocol.costs has what the job has cost each hospital.
+
     The splits have disjoint patients, so each has the whole budget. `revision` counts job updates.
     `clipped_fraction` is None where it cannot be published.
     """
@@ -99,38 +105,15 @@ class JobProgress(msgspec.Struct, frozen=True):
     # Its first rounds protected single records, and no hospital, whatever `job.hospital_level` says.
     has_record_level_rounds: bool = False
     final_evaluation: FinalEvaluation | None = None
-    participation: dict[Split, ParticipationCosts] = {}
     centering_round_id: int | None = None
-    # By split, the spent cost if 1, 2, ... rounds were closed and lost before the job's settings changed.
-    unsaved_costs: dict[Split, tuple[Amount, ...]] = {}
     # The last round that counted, if later ones were saved but not applied.
     counted_round_id: int | None = None
     # The lists of the first probes that have passed since the last round that counted.
     probed_lists: tuple[tuple[int, ...], ...] = ()
-    # That of the last charged round's summary.
-    abandoned_round_count: Count | None = None
-    # What jobs have cost according to the hospitals' ledgers, where a forced recovery has left the log with less.
-    lost_costs: dict[JobId, dict[Split, Amount]] = {}
-    # The log's count at the last job change that followed an abandoned round. The next saved round charges those.
-    logged_closed_count: Count = 0
-    # For each job that has started after a forced recovery, that recovery's term. Only a later one can lose its rounds.
-    start_recovery_terms: dict[JobId, Count] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_finished(self) -> bool:
         return self.round_count >= self.job.rounds
-
-    @property
-    def position(self) -> tuple[str, int | None, int]:
-        """Differs between any two versions that differ in the rounds that they have charged."""
-        return self.job_id, self.last_round_id, self.closed_round_count
-
-    @property
-    def has_additive_splits(self) -> bool:
-        """Whether an earlier release has let patients spend a whole budget in training and another in statistics."""
-        if not self.job.has_overlapping_splits:
-            return False
-        return self.signed_job is None or not self.signed_job.decode_statement().has_overlap_weight
 
     @property
     def effective_job(self) -> JobSpec:
@@ -257,157 +240,57 @@ class JobProgress(msgspec.Struct, frozen=True):
             share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
         return min(max(share, 0.0), self.max_round_cost)
 
-    def get_spent_cost(self, split: Split, closed_round_count: int = 0) -> float:
-        """Return the cost so far, with the rounds closed since this version if `closed_round_count` is higher."""
-        cost = min(self.spent_costs.get(split, 0.0), self.budget)
-        unsaved_count = min(closed_round_count - self.closed_round_count, _MAX_CHARGED_ATTEMPT_COUNT)
-        if unsaved_count > 0 and (costs := self.unsaved_costs.get(split)):
-            earlier_cost = min(costs[:unsaved_count][-1], self.budget)
+    @property
+    def min_charged_weight(self) -> float:
+        return _MIN_CHARGED_WEIGHT * (self.split == "validation" and self.job.hospital_level == "label")
+
+    @property
+    def spent_cost(self) -> float:
+        return max(self.spent_costs.values(), default=0.0)
+
+    def get_spent_cost(self, split: Split) -> float:
+        return min(self.spent_costs.get(split, 0.0), self.budget)
+
+    def describe_round_cost(self, weight_limit: float) -> RoundCost:
+        """Return the log's bound on the next round, in which no hospital exceeds the plan's `weight_limit`."""
+        if self.is_released_once:
+            cost_ratio = estimate_weight(weight_limit) ** 2
         else:
-            earlier_cost = 0.0
-        if split == self.split:
-            # Hospitals repeat a lost centering round by what centering has cost them, which `cost` does not tell.
-            is_centering_lost = self.kind == "centering" and self.job_id in self.lost_costs
-            for _ in range(unsaved_count):
-                cost += (
-                    min(self.max_round_cost, self.budget - cost) if is_centering_lost else self.compute_round_cost(cost)
-                )
-        return max(cost, earlier_cost)
+            cost_ratio = weight_limit * max(weight_limit, self.min_charged_weight)
+        is_spread = not self.is_released_once and self.kind != "centering"
+        remaining_share = self._share_budget(1.0, self.remaining_round_count) if is_spread else 1.0
+        return RoundCost(self.job_id, self.split, self.budget, self.max_round_cost * cost_ratio, remaining_share)
 
-    def list_unsaved_costs(self) -> dict[Split, tuple[float, ...]]:
-        """Return `unsaved_costs` for a change of the settings, after which the next round may read another split."""
-        counts = range(self.closed_round_count + 1, self.closed_round_count + _MAX_CHARGED_ATTEMPT_COUNT + 1)
-        splits = (split for split in SPLITS if self.budget and (split == self.split or split in self.unsaved_costs))
-        return {split: tuple(self.get_spent_cost(split, count) for count in counts) for split in splits}
-
-    def charge_unsaved_rounds(self, closed_round_count: int) -> "JobProgress":
-        """Charge every hospital for the rounds that were closed since this version, up to `closed_round_count`."""
-        spent_costs, participation = dict(self.spent_costs), dict(self.participation)
-        for split in SPLITS:
-            if (cost := self.get_spent_cost(split, closed_round_count) - self.get_spent_cost(split)) > 0:
-                spent_costs[split] = self.get_spent_cost(split, closed_round_count)
-                costs = participation.get(split) or ParticipationCosts(self.get_spent_cost(split))
-                participation[split] = costs.add_rounds(cost, 1, ())
-        count = max(closed_round_count, self.closed_round_count)
-        return replace(
-            self, spent_costs=spent_costs, participation=participation, closed_round_count=count, unsaved_costs={}
-        )
-
-    def get_job_cost(self, closed_round_count: int = 0) -> float:
-        """Return a patient's highest cost. Only a lost revision or `has_additive_splits` exceeds `budget`."""
-        closed_round_count = max(closed_round_count, self.logged_closed_count)
-        costs = {split: min(self.get_spent_cost(split, closed_round_count), self.budget) for split in SPLITS}
-        return max([*self.get_patient_costs(costs).values(), *self.lost_costs.get(self.job_id, {}).values()])
-
-    def get_patient_costs(self, costs: dict[Split, float]) -> dict[Split, float]:
-        """Return what the rounds on each split, which have cost `costs`, have cost the patients of that split."""
-        if not self.has_additive_splits:
-            return costs
-        return {split: cost + costs["train"] * (split != "train") for split, cost in costs.items()}
-
-    def get_patient_participation(self) -> dict[Split, ParticipationCosts]:
-        """Return the bounds on each hospital's part of `get_patient_costs`."""
-        if not self.has_additive_splits:
-            return self.participation
-        if (train := self.participation.get("train")) is None:
-            return {}
-        return {split: bounds.add_costs(train) for split, bounds in self.participation.items()} | {"train": train}
-
-    def record_closed_count(self, closed_round_count: int) -> "JobProgress":
-        """Make `get_job_cost` include the rounds that were closed since this version, for readers without the log."""
-        is_known = closed_round_count <= max(self.closed_round_count, self.logged_closed_count)
-        return self if is_known else replace(self, logged_closed_count=closed_round_count)
-
-    def list_logged_costs(self) -> dict[str, dict[Split, float]]:
-        """Return the costs of this job and of the earlier ones that its statement names, by job ID."""
-        earlier_costs = {} if self.signed_job is None else self.signed_job.decode_statement().earlier_costs
-        return earlier_costs | {self.job_id: {split: self.get_spent_cost(split) for split in SPLITS}}
-
-    def list_unprotected_jobs(self, hospital_ids: set[int]) -> list[str]:
-        """Return the IDs of this and the earlier jobs without privacy that have listed one of `hospital_ids`."""
-        jobs = {} if self.job.privacy.enabled else {self.job_id: self.participation}
-        if self.signed_job is not None:
-            statement = self.signed_job.decode_statement()
-            earlier_items = statement.earlier_participation.items()
-            jobs |= {job_id: bounds for job_id, bounds in earlier_items if job_id not in statement.earlier_costs}
-        return [
-            job_id
-            for job_id, bounds in jobs.items()
-            if any(hospital_ids & item.listed_costs.keys() for item in bounds.values())
-        ]
-
-    def merge_costs(self, costs_by_job: Mapping[str, Mapping[Split, float]]) -> "JobProgress":
-        """Cover `costs_by_job`. Any hospital may have taken part in the rounds that this version lacks."""
-        logged_costs, lost_costs = self.list_logged_costs(), dict(self.lost_costs)
-        for job_id, costs in sorted(costs_by_job.items()):
-            if excess := select_higher_costs(costs, logged_costs.get(job_id, {}), lost_costs.get(job_id, {})):
-                lost_costs[job_id] = lost_costs.get(job_id, {}) | excess
-        spent_costs, participation = dict(self.spent_costs), dict(self.participation)
-        for split, cost in select_higher_costs(lost_costs.get(self.job_id, {}), self.spent_costs).items():
-            bounds = participation.get(split) or ParticipationCosts(spent_costs.get(split, 0.0))
-            participation[split] = bounds.add_rounds(cost - spent_costs.get(split, 0.0), 1, ())
-            spent_costs[split] = cost
-        return replace(self, spent_costs=spent_costs, participation=participation, lost_costs=lost_costs)
-
-    def record_round(self, summary: RoundSummary) -> "JobProgress":
-        """Count a saved round, and charge it and every round attempted since the previous one."""
-        if not self.unsaved_costs:
-            return self._charge_round(summary)
-        # Any of the lost rounds may have been closed under the earlier settings.
-        lost_count = max(summary.closed_round_count - 1 - self.closed_round_count, 0)
-        progress = self.charge_unsaved_rounds(self.closed_round_count + lost_count)
-        last_round_id = None if self.last_round_id is None else self.last_round_id + lost_count
-        return replace(progress, last_round_id=last_round_id)._charge_round(summary)
+    def charge_attempts(self, closed_round_count: int) -> "JobProgress":
+        """Advance `spent_costs` by the attempts at the next round, up to the job's `closed_round_count`."""
+        if (attempt_count := closed_round_count - self.closed_round_count) <= 0:
+            return self
+        cost = self.get_spent_cost(self.split)
+        for _ in range(min(attempt_count, _MAX_CHARGED_ATTEMPT_COUNT)):
+            cost += self.compute_round_cost(cost)
+        return replace(self, spent_costs=self.spent_costs | {self.split: cost}, closed_round_count=closed_round_count)
 
     def skip_round(self, summary: RoundSummary, is_probe: bool) -> "JobProgress":
         """Record a saved round that is not applied, and so is none of the job's `rounds`. A probe costs nothing."""
-        progress = (
-            self.charge_unsaved_rounds(summary.closed_round_count - 1) if is_probe else self.record_round(summary)
-        )
         return replace(
-            progress,
-            round_count=self.round_count,
-            centering_count=self.centering_count,
-            training_count=self.training_count,
+            self.charge_attempts(summary.closed_round_count - is_probe),
             last_round_id=summary.round_id,
             closed_round_count=summary.closed_round_count,
             counted_round_id=self.counted_round_id or self.last_round_id,
+            probed_lists=self.probed_lists if is_probe else (),
         )
 
-    def _charge_round(self, summary: RoundSummary) -> "JobProgress":
-        attempt_count = max(summary.closed_round_count - self.closed_round_count, 1)
-        if self.last_round_id is not None:
-            attempt_count = max(attempt_count, summary.round_id - self.last_round_id)
-        unlisted_count = min(attempt_count - bool(summary.participant_ids), _MAX_CHARGED_ATTEMPT_COUNT)
-        costs = self.participation.get(self.split) or ParticipationCosts(self.get_spent_cost(self.split))
-        skipped_count = max(unlisted_count - self._count_lost_rounds(summary), 0)
-        costs = costs.add_rounds(self.max_round_cost, unlisted_count - skipped_count, summary.participant_ids)
-        if skipped_count:
-            # A failed leader may have opened such an ID, but closed none: a site that no round lists revealed nothing.
-            listed_ids = {key for item in (costs, *self.participation.values()) for key in item.listed_costs}
-            costs = costs.add_rounds(self.max_round_cost * skipped_count, 0, tuple(listed_ids))
-        progress = self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
-        return replace(progress, participation=self.participation | {self.split: costs})
-
-    def _count_lost_rounds(self, summary: RoundSummary) -> int:
-        """Return a bound on the rounds that were abandoned before `summary`. Leaders have skipped the other IDs."""
-        if self.abandoned_round_count is None or summary.abandoned_round_count is None:
-            return _MAX_CHARGED_ATTEMPT_COUNT
-        closed_count = summary.closed_round_count - self.closed_round_count - 1
-        return max(summary.abandoned_round_count - self.abandoned_round_count, closed_count, 0)
-
-    def count_round(self, summary: RoundSummary, spent_cost: float) -> "JobProgress":
+    def record_round(self, summary: RoundSummary) -> "JobProgress":
+        """Count a saved round, and charge it and every round closed since the previous one."""
         return replace(
-            self,
+            self.charge_attempts(max(summary.closed_round_count, self.closed_round_count + 1)),
             round_count=self.round_count + 1,
             centering_count=self.centering_count + (self.kind == "centering"),
             training_count=self.training_count + (self.kind == "training"),
             last_round_id=summary.round_id,
             counted_round_id=None,
             probed_lists=(),
-            abandoned_round_count=summary.abandoned_round_count if self.format_version > 3 else None,
             closed_round_count=summary.closed_round_count,
-            spent_costs=self.spent_costs | {self.split: spent_cost},
         )
 
     def _count_releases(self, round_count: int) -> dict[Split, int]:
@@ -434,12 +317,3 @@ class JobProgress(msgspec.Struct, frozen=True):
         if self.job.hospital_level == "vector":
             return False
         return not self.centering_update_count and self.centering_count < _CENTERING_ATTEMPT_COUNT
-
-
-def select_higher_costs(costs: Mapping[Split, float], *known_costs: Mapping[Split, float]) -> dict[Split, float]:
-    """Return those of `costs` that exceed each of `known_costs` by more than a rounding error."""
-    return {
-        split: costs[split]
-        for split in SPLITS
-        if all(costs.get(split, 0.0) > item.get(split, 0.0) * (1 + COST_TOLERANCE) for item in known_costs)
-    }

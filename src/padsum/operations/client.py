@@ -21,7 +21,7 @@ from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobStatus
-from padsum.protocol.messages import LedgerSummary
+from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.errors import DiskStalledError
 from padsum.replication.machine.ordering import select_source
@@ -269,11 +269,8 @@ class OperatorClient:
     async def get_roster(self, job_number: int | None = None) -> Roster:
         return await self._query_log(requests.GetRoster(job_number), Roster)
 
-    async def get_remaining_costs(self) -> dict[int, float]:
-        return await self.call_leader(requests.GetRemainingCosts(), dict[int, float])
-
-    async def get_ledger_summaries(self) -> list[LedgerSummary]:
-        return await self.call_leader(requests.GetLedgerSummaries(), list[LedgerSummary])
+    async def get_budget_reports(self) -> dict[int, BudgetReport]:
+        return await self.call_leader(requests.GetBudgetReports(), dict[int, BudgetReport])
 
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self._query_log(requests.ListJobs(), list[requests.JobInfo])
@@ -290,9 +287,8 @@ class OperatorClient:
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
         return await self._query_log(requests.GetAggregate(round_id), requests.StoredAggregate)
 
-    async def start_job(self, model: bytes, previous: JobProgress | None = None) -> None:
-        """Raise OutdatedCostsError if the job `previous`, whose costs `model` repeats, has changed meanwhile."""
-        await self.call_leader(requests.StartJob(model, None if previous is None else previous.position), type(None))
+    async def start_job(self, model: bytes) -> None:
+        await self.call_leader(requests.StartJob(model), type(None))
 
     async def update_job(self, signed_job: SignedJob) -> None:
         await self.call_leader(requests.UpdateJob(signed_job), type(None))

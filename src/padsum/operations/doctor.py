@@ -29,10 +29,9 @@ from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
+from padsum.hospital.ledger_copies import open_ledger
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
-from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
@@ -215,7 +214,7 @@ async def _check_etcd_versions(config: OperatorConfig) -> Outcome:
 
 
 def _check_privacy(config: HospitalConfig) -> Outcome:
-    PrivacyLedger(config.data_directory / LEDGER_NAME)  # The daemon does not start with a damaged one.
+    open_ledger(config)  # The daemon does not start with a damaged one.
     if warning := check_limits(config):
         return "warning", warning
     return "ok", (

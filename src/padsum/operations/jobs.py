@@ -1,15 +1,14 @@
 """Builds, starts and updates training jobs."""
 
 import asyncio
-import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
-from padsum.coordinator.requests import JobStateError, NoJobError, OutdatedCostsError
+from padsum.coordinator.requests import JobStateError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
@@ -26,7 +25,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import verify_operator_signature
 
 MAX_LISTED_HOSPITAL_COUNT = 20
-# A faulty hospital that reports more lost revisions or jobs than this is ignored.
+# A faulty hospital that reports more lost jobs than this is ignored.
 MAX_LOST_COUNT = 1000
 
 WarningCallback = Callable[[str], object]
@@ -39,16 +38,10 @@ async def start_job(
     signer = client.config.load_signer()
     job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
-    while True:
-        previous, jobs = await _read_previous_job(client), await client.list_jobs()
-        number = jobs[-1].number if jobs else 0
-        summaries = await client.get_ledger_summaries()
-        number += _count_lost(number, (item.job_number for item in summaries)) + 1
-        model = await asyncio.to_thread(create_model, job, parameters, signer, previous, number)
-        await _check_lifetime_budgets(client, model.progress, report_warning)
-        with contextlib.suppress(OutdatedCostsError):
-            await client.start_job(model.serialize(), previous)
-            return model
+    model = await asyncio.to_thread(create_model, job, parameters, signer, await _choose_job_number(client))
+    await _check_lifetime_budgets(client, model.progress, report_warning)
+    await client.start_job(model.serialize())
+    return model
 
 
 async def update_job(
@@ -69,11 +62,8 @@ async def update_job(
         job = replace(job, rounds=min_rounds)
     if not _has_operator_signature(client, progress):
         review_unsigned(job)
-    revisions = (item.revision for item in await client.get_ledger_summaries() if item.job_id == progress.job_id)
-    if lost_count := _count_lost(progress.revision, revisions):
-        report_warning(f"A recovery has lost {lost_count} updates of this job. This one replaces them.")
     try:
-        signed_job = sign_update(progress, job, signer, lost_count)
+        signed_job = sign_update(progress, job, signer)
     except ConfigError as error:
         raise JobStateError(str(error)) from None
     if (budget := calibrate_budget(job.privacy)) > progress.budget:
@@ -83,23 +73,11 @@ async def update_job(
     return replace(progress, job=job, budget=budget, revision=revision, signed_job=signed_job)
 
 
-async def _read_previous_job(client: OperatorClient) -> JobProgress | None:
-    try:
-        previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)
-    except NoJobError:
-        return None
-    return drop_unsigned_statement(client, previous)
-
-
-def drop_unsigned_statement(client: OperatorClient, previous: JobProgress) -> JobProgress:
-    """A new job's statement repeats the costs in that of `previous`, so that statement must be authentic."""
-    return previous if _has_operator_signature(client, previous) else replace(previous, signed_job=None)
-
-
-def _count_lost(logged_number: int, reported_numbers: Iterable[int]) -> int:
-    """Return by how much the highest of the hospitals' revisions or job numbers exceeds the log's."""
-    counts = (number - logged_number for number in reported_numbers)
-    return max((count for count in counts if 0 < count <= MAX_LOST_COUNT), default=0)
+async def _choose_job_number(client: OperatorClient) -> int:
+    """Skip the numbers of the jobs that hospitals hold and a recovery has lost."""
+    last_number = max((job.number for job in await client.list_jobs()), default=0)
+    numbers = (report.job_number for report in (await client.get_budget_reports()).values())
+    return max([last_number, *(number for number in numbers if number <= last_number + MAX_LOST_COUNT)]) + 1
 
 
 def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:
@@ -122,8 +100,8 @@ async def _check_lifetime_budgets(
     client: OperatorClient, progress: JobProgress, report_warning: WarningCallback
 ) -> None:
     """Raise ConfigError if too few hospitals have the lifetime privacy budget to finish the job."""
-    spent_cost = max(progress.spent_costs.values(), default=0.0)
-    costs = {key: cost + spent_cost for key, cost in (await client.get_remaining_costs()).items()}
+    reports = await client.get_budget_reports()
+    costs = {key: report.remaining_cost + progress.spent_cost for key, report in reports.items()}
     if not (short_ids := [key for key, cost in costs.items() if describe_lifetime_shortage(progress, cost)]):
         return
     hospitals = format_ids("hospital", short_ids, MAX_LISTED_HOSPITAL_COUNT)

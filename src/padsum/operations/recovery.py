@@ -12,11 +12,9 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
-from padsum.coordinator.placeholder import PLACEHOLDER_JOB, build_placeholder_statement, find_latest_progress
 from padsum.coordinator.requests import JobInfo, ListJobs, LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
-from padsum.learning.model import add_earlier_jobs
-from padsum.learning.signed_job import sign_statement
+from padsum.learning.job import PrivacySettings
 from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
@@ -27,7 +25,6 @@ from padsum.operations.client import (
     find_leader_status,
     select_summary,
 )
-from padsum.operations.jobs import drop_unsigned_statement
 from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
 from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
 from padsum.replication.errors import ReplicationError
@@ -57,6 +54,14 @@ class RecoveryPlan(Struct, frozen=True):
         """Whether no model of the last job remains. An unconfirmed entry without its blob is dropped instead."""
         lineage = self.kept.report.local.lineage
         return not self.kept.has_model and lineage.last_model_entry.position == lineage.head_model_position
+
+    @property
+    def ended_job(self) -> JobInfo | None:
+        """The job that the recovery ends, as of its last model that remains."""
+        if not self.kept.jobs or self.discards_job or (job := self.kept.jobs[-1]).status in ("stopped", "ended"):
+            return None
+        round_count = self.kept.earlier_round_count
+        return job if round_count is None else replace(job, round_count=round_count)
 
     @property
     def model_loss(self) -> ModelLoss:
@@ -94,20 +99,22 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if plan.discards_job:
         lines.append(
             f"Job {kept.jobs[-1].number} is discarded, because no reachable coordinator has a model of it. Its privacy "
-            "budget stays spent, and a stopped placeholder job follows it. Hospitals keep their last model: see "
-            "`padsum job list BUNDLE` and `padsum export BUNDLE --job ID`."
+            "budget stays spent. Hospitals keep their last model: see `padsum job list BUNDLE` and "
+            "`padsum export BUNDLE --job ID`."
         )
     elif kept.earlier_round_count is not None:
         job = kept.jobs[-1]
         lines.append(
-            f"Job {job.number} ({job.name!r}) returns to {kept.earlier_round_count} of {job.planned_round_count} "
+            f"Job {job.number} ({job.name!r}) ends after {kept.earlier_round_count} of {job.planned_round_count} "
             f"rounds, because no reachable coordinator has the files of its model after {job.round_count} rounds."
         )
-    elif kept.jobs and (job := kept.jobs[-1]).status != "stopped" and not job.is_finished:
+    elif ended := plan.ended_job:
         lines.append(
-            f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
-            "and stays paused."
+            f"Job {ended.number} ({ended.name!r}) ends after {ended.round_count} of {ended.planned_round_count} "
+            "rounds. A new job can continue from its model."
         )
+    if plan.discards_job or plan.ended_job or _list_lost_jobs(plan):
+        lines.append(_describe_privacy_cost(kept.job_privacy if plan.ended_job else None))
     keeps_job = bool(kept.jobs) and not plan.discards_job
     if keeps_job and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
         lines.append(
@@ -141,17 +148,6 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
             raise ReplicationError(f"{outcome}, and rounds still wait: {problem}")
         if now > deadline:
             raise ReplicationError(f"the recovery is still in progress; check with `padsum status`: {problem}")
-
-
-async def sign_placeholder_job(client: OperatorClient) -> bool:
-    """Return whether the current job is the placeholder. Hospitals restore their ledgers only from a signed job."""
-    if is_placeholder := (progress := await client.get_progress()).job == PLACEHOLDER_JOB:
-        statement = build_placeholder_statement(progress.job_id, progress.revision + 1)
-        # The last two jobs are the discarded one and the placeholder.
-        if earlier := await find_latest_progress((await client.list_jobs())[:-2], client.get_progress):
-            statement = add_earlier_jobs(statement, drop_unsigned_statement(client, earlier))
-        await client.update_job(sign_statement(statement, client.config.load_signer()))
-    return is_placeholder
 
 
 async def read_median_time(client: OperatorClient) -> float:
@@ -239,20 +235,23 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
         yield line
 
 
+def _list_lost_jobs(plan: RecoveryPlan) -> list[str]:
+    """Return the IDs of the hospitals' jobs that the remaining log lacks. A task ID starts with one, before a dot."""
+    job_ids = {task_id.partition(".")[0] for summary in plan.summaries for task_id in summary.witnessed_task_ids}
+    return sorted(job_ids - {job.job_id for job in plan.kept.jobs})
+
+
 def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:
-    """A task ID starts with the job's ID and its revision, separated by dots."""
-    kept, revisions = plan.kept, dict[str, int]()
-    for task_id in {task_id for summary in plan.summaries for task_id in summary.witnessed_task_ids}:
-        job_id, revision, *_ = f"{task_id}.".split(".")
-        revisions[job_id] = max(revisions.get(job_id, 0), int(revision[:18]) if revision.isdecimal() else 0)
-    for job_id in sorted(revisions.keys() - {job.job_id for job in kept.jobs}):
+    for job_id in _list_lost_jobs(plan):
         yield (
             f"- The job with ID {job_id} is lost, and its privacy budget stays spent. "
             f"A hospital can still run `padsum export BUNDLE --job {job_id}`."
         )
-    if kept.job_revision is not None and revisions.get(job_id := kept.jobs[-1].job_id or "", 0) > kept.job_revision:
-        yield (
-            f"- Hospitals have accepted revision {revisions[job_id]} of job {job_id}, and the remaining log has "
-            f"revision {kept.job_revision}. They refuse it until `padsum job update` repeats the lost changes, such "
-            "as a lowered epsilon."
-        )
+
+
+def _describe_privacy_cost(privacy: PrivacySettings | None) -> str:
+    budget = f", epsilon {privacy.epsilon:g} for the last one," if privacy and privacy.enabled else ""
+    return (
+        "Privacy: a hospital whose daemon has run since it joined an ended job counts its own uploads. Any other one "
+        f"that has joined counts the job's whole budget{budget} until it runs `padsum site confirm-ledger`."
+    )

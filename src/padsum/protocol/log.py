@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.masking.id_sets import Ids
+from padsum.protocol.costs import PrivacyCosts, RoundCost
 from padsum.protocol.errors import LogError, ProtocolError
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
@@ -46,6 +47,7 @@ class RoundClosed(BaseBody, frozen=True):
     masked_sum_digest: bytes
     plan: RoundPlan | msgspec.UnsetType = msgspec.UNSET
     import_ids: tuple[tuple[int, str], ...] | msgspec.UnsetType = msgspec.UNSET
+    cost: RoundCost | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundSaved(BaseBody, frozen=True):
@@ -91,11 +93,21 @@ class RoundAbandoned(BaseBody, frozen=True):
 
 
 class JobChanged(BaseBody, frozen=True):
-    """Starts, pauses, resumes, updates or stops the job. The serialized model is the blob `model_digest`."""
+    """Starts, pauses, resumes, updates or stops the job. The serialized model is the blob `model_digest`.
+
+    That digest is empty if a recovery has left no model of the job. Releases up to 0.4.0 did not record `job_id`.
+    """
 
     status: JobStatus
     model_digest: bytes
     is_new_job: bool
+    job_id: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class CostsMigrated(BaseBody, frozen=True):
+    """Follows the entries of releases up to 0.4.0, which name no cost, with the costs that their models carry."""
+
+    privacy_costs: PrivacyCosts
 
 
 class RosterChanged(BaseBody, frozen=True):
@@ -140,7 +152,7 @@ class JobArchived(BaseBody, frozen=True):
 
 RoundBody = RoundsReserved | RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned | JobArchived
-Body = RoundBody | JobChanged | RosterChanged | ReplicationBody
+Body = RoundBody | JobChanged | CostsMigrated | RosterChanged | ReplicationBody
 
 
 _decode_body = msgspec.msgpack.Decoder(Body).decode
@@ -235,9 +247,9 @@ class LogState(msgspec.Struct, frozen=True):
     abandoned_round_id: int = 0
     saved_wall_time: float | None = None
     included_round_counts: dict[int, int] = {}
-    # By hospital ID: the last closed round that lists it, and the latest data sets that the job has read there.
-    last_listed_round_ids: dict[int, int] = {}
+    # By hospital ID, the latest data sets that the job has read there.
     job_import_ids: dict[int, tuple[str, ...]] = {}
+    privacy_costs: PrivacyCosts = PrivacyCosts()
 
     def list_included_rounds(self, hospital_id: int) -> tuple[int, ...]:
         """Return the last MAX_ACTIVE_ROUND_COUNT saved rounds that list the hospital, oldest first."""
@@ -282,7 +294,7 @@ def get_blob_digests(body: Body) -> tuple[bytes, ...]:
             return (body.masked_sum_digest,)
         case RoundSaved():
             return (body.aggregate_digest, body.model_digest) if body.has_checkpoint else (body.aggregate_digest,)
-        case JobChanged() | JobArchived():
+        case JobChanged() | JobArchived() if body.model_digest:
             return (body.model_digest,)
         case _:
             return ()
@@ -350,7 +362,10 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                 first_job_index=entry.index if state.job_status is None else state.first_job_index,
                 job_closed_round_count=0 if body.is_new_job else state.job_closed_round_count,
                 job_import_ids={} if body.is_new_job else state.job_import_ids,
+                privacy_costs=_apply_job_change(state.privacy_costs, body),
             )
+        case CostsMigrated(costs):
+            return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
         case RosterChanged(signed_roster):
             _require_no_round(state, body)
             if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
@@ -368,6 +383,15 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                     f"{state.pruned_index}..{state.checkpoint.entry_index}"
                 )
             return replace(state, pruned_index=checkpoint_index, pruned_round_id=checkpoint_round_id)
+
+
+def _apply_job_change(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
+    """A finished job can be extended, and so stays open until it is stopped or the next one replaces it."""
+    if not body.job_id:
+        return costs
+    if body.is_new_job:
+        costs = costs.end_jobs(costs.jobs, "closed").add_job(body.job_id)
+    return costs.end_jobs([body.job_id], "closed") if body.status == "stopped" else costs
 
 
 def _require_no_round(state: LogState, body: Body) -> None:
@@ -410,9 +434,10 @@ def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> Log
     state = replace(
         state,
         job_closed_round_count=state.job_closed_round_count + 1,
-        last_listed_round_ids=state.last_listed_round_ids | dict.fromkeys(body.participant_ids, body.round_id),
         job_import_ids=state.job_import_ids | import_ids if import_ids else state.job_import_ids,
     )
+    if body.cost:
+        state = replace(state, privacy_costs=state.privacy_costs.add_round(body.cost, body.participant_ids))
     if body.plan is msgspec.UNSET or (state.plan is not None and state.closed_entry is None):
         _require_round(state, body.round_id)
         return replace(state, closed_entry=entry)
@@ -467,4 +492,5 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
         state = _abandon_round(state)
     version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
     state = replace(state, forced_recovery_time=max(state.forced_recovery_time, entry.wall_time))
-    return replace(state, version=version, version_entry=entry, forced_recovery_term=entry.term)
+    costs = state.privacy_costs.end_jobs(state.privacy_costs.jobs, "lost")
+    return replace(state, version=version, version_entry=entry, forced_recovery_term=entry.term, privacy_costs=costs)

@@ -7,6 +7,7 @@ import msgspec
 
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
+from padsum.protocol.costs import JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, ModelVersion
@@ -38,8 +39,7 @@ KeyBytes = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 BlobOffsets = Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDING_BLOB_COUNT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
-MAX_UNLOGGED_JOB_COUNT = 16
-SplitCosts = Annotated[dict[Text, Annotated[float, msgspec.Meta(ge=0, le=1e9)]], msgspec.Meta(max_length=3)]
+MAX_FORMER_ID_COUNT = 4096
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
 Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
@@ -115,7 +115,7 @@ class Hello(BaseMessage, frozen=True):
     unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
     each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
     `planned_key_bytes` is the key of its latest plans by round ID, since a round can be lost before its first entry.
-    `import_id` is the random revision of its data set.
+    `import_id` is the random revision of its data set. The privacy costs of `former_hospital_ids` are its own.
     """
 
     term: int
@@ -135,6 +135,7 @@ class Hello(BaseMessage, frozen=True):
         default_factory=dict
     )
     import_id: Text = ""
+    former_hospital_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FORMER_ID_COUNT)] = ()
 
 
 class RosterOffer(BaseMessage, frozen=True):
@@ -187,9 +188,9 @@ class SessionAccepted(BaseMessage, frozen=True):
     is_job_paused: bool = False
     earlier_included_round_ids: tuple[int, ...] = ()
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
-    # The last closed round that lists this hospital, and the data sets that the job has read from it.
-    listed_round_id: int = 0
+    # The data sets that the job has read from this hospital, and what each job of the log has cost it.
     import_ids: tuple[Text, ...] = ()
+    job_costs: dict[JobId, SiteCosts] = msgspec.field(default_factory=dict)
 
 
 class StockLifetime(BaseMessage, frozen=True):
@@ -205,28 +206,22 @@ class Resend(BaseMessage, frozen=True):
     needs_upload: bool
 
 
-class LedgerSummary(msgspec.Struct, frozen=True, array_like=True):
-    """What a hospital's privacy ledger knows, and a forced recovery may have taken from the log.
+class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
+    """`remaining_cost` is what is left of a hospital's lifetime budget, whose epsilon is stated at `delta`.
 
-    `costs` are the federation's, by split. They and the highest accepted `revision` belong to `job_id`. `job_number` is
-    the highest of any job. `unlogged_costs` are those of other jobs, by job ID, if they exceed the model's.
+    `job_number` is the highest that it has seen, which a forced recovery may have taken from the log.
     """
 
-    job_id: Text = ""
-    costs: SplitCosts = msgspec.field(default_factory=dict)
-    revision: Offset = 0
+    remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
+    delta: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 1e-5
     job_number: Offset = 0
-    unlogged_costs: Annotated[dict[Text, SplitCosts], msgspec.Meta(max_length=MAX_UNLOGGED_JOB_COUNT)] = msgspec.field(
-        default_factory=dict
-    )
 
 
 class Status(BaseMessage, frozen=True):
     """Sent after every round and whenever readiness changes. `problem` says why the hospital cannot contribute.
 
     With `is_ready`, it has an update for `task_id` that no plan up to `plan_round_id` has claimed.
-    `training_s` is how long its last update took. `remaining_cost` is what is left of its lifetime privacy budget.
-    `weight` is the highest that it can afford for its next update.
+    `training_s` is how long its last update took. `weight` is the highest that it can afford for its next update.
     """
 
     ended_round_id: int
@@ -235,10 +230,9 @@ class Status(BaseMessage, frozen=True):
     problem: Text = ""
     plan_round_id: int = 0
     training_s: Duration = 0.0
-    remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     abstention: Abstention | None = None
     weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
-    ledger: LedgerSummary | None = None
+    budget: BudgetReport = BudgetReport()
 
 
 class StockReport(BaseMessage, frozen=True):

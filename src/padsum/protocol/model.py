@@ -6,6 +6,7 @@ from typing import Protocol, Self
 import msgspec
 
 from padsum.masking.task import IntegerVector, Task
+from padsum.protocol.costs import RoundCost
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -30,6 +31,9 @@ class Model(Protocol):
         """The SHA-256 of `serialize()`."""
 
     @property
+    def job_id(self) -> str: ...
+
+    @property
     def task(self) -> Task: ...
 
     @property
@@ -38,7 +42,7 @@ class Model(Protocol):
 
     @property
     def spent_cost(self) -> float:
-        """The job's privacy cost so far."""
+        """The privacy cost of the rounds up to this version."""
 
     @property
     def is_finished(self) -> bool: ...
@@ -58,6 +62,9 @@ class Model(Protocol):
 
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""
+
+    def get_round_cost(self, encoding: bytes, /) -> RoundCost:
+        """Return a bound on the privacy cost of an upload for this or an earlier version with the same task."""
 
     def predict_deviation(self, encoding: bytes, participant_count: int, /) -> float:
         """Return the deviation of the noise in each value of the sum, or 0 if that says little of its range."""

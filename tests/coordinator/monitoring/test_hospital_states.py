@@ -8,7 +8,7 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     leader, decisions = create_leader(), ["awaiting approval", "refused", "paused", "left", None]
 
     def list_states(now=0.0):
-        return [hospital.state for hospital in describe_hospitals(leader, 1e-5, now)[:6]]
+        return [hospital.state for hospital in describe_hospitals(leader, now)[:6]]
 
     for hospital_id, decision in enumerate(decisions):
         leader.handle_hello(hospital_id, create_hello(is_confirmed=True), 0.0)
@@ -27,6 +27,6 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
 def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):
     script = CheckingScript()
     script.encoders[3].weight = 0.01
-    script.run_until(lambda: "privacy budget" in describe_hospitals(script.leader, 1e-5, script.now)[3].problem)
+    script.run_until(lambda: "privacy budget" in describe_hospitals(script.leader, script.now)[3].problem)
     monkeypatch.setattr(type(script.leader.history.model), "is_finished", True)
-    assert not describe_hospitals(script.leader, 1e-5, script.now)[3].problem
+    assert not describe_hospitals(script.leader, script.now)[3].problem

@@ -47,11 +47,6 @@ def test_job_ends_within_its_budget_by_an_independent_accountant(closed_counts):
     assert compute_spent_epsilon(model.progress) == pytest.approx(expected_epsilon, abs=0.01)
 
 
-def test_epsilon_counts_rounds_closed_after_the_version():
-    progress = advance_model(create_model(build_job())).progress
-    assert compute_spent_epsilon(progress, 5) > compute_spent_epsilon(progress, 1) == compute_spent_epsilon(progress)
-
-
 def test_epsilon_is_infinite_without_privacy():
     assert compute_spent_epsilon(create_model(build_job(privacy=NO_PRIVACY)).progress) == math.inf
 

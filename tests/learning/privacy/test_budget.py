@@ -7,13 +7,14 @@ from msgspec.structs import replace
 from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
-from padsum.learning.model import GlobalModel, create_model, load_model
-from padsum.learning.privacy.accounting import compute_epsilon, compute_lifetime_limit
-from padsum.learning.privacy.budget import LEDGER_NAME, HospitalBudget
+from padsum.learning.model import create_model
+from padsum.learning.privacy.accounting import compute_lifetime_limit
+from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.settings import LearningSettings
-from padsum.learning.signed_job import ParticipationCosts
+from padsum.protocol.costs import SiteCosts
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit
+from tests.support.costs import CostLog
 from tests.support.learning import (
     ConstantTrainer,
     advance_model,
@@ -27,7 +28,6 @@ LIFETIME_COST = compute_lifetime_limit(LearningSettings())
 
 
 def charge_upload(budget, progress):
-    budget.synchronize_ledger(progress, progress.closed_round_count)
     budget.reserve_round(progress)
     return budget.charge_upload(progress)
 
@@ -89,96 +89,18 @@ def test_upload_is_scaled_to_what_it_is_charged():
     assert cost < 0.01 * model.progress.max_round_cost
 
 
-@pytest.mark.parametrize("is_old", [False, True])
-def test_lost_or_old_ledger_is_restored_from_the_signed_job(tmp_path, caplog, is_old):
-    contributor, previous, copies = build_contributor(tmp_path), None, []
-    for _ in range(3):
-        previous = finish_job(create_model(build_job(rounds=10), previous=previous), contributor).progress
-        copies.append((tmp_path / LEDGER_NAME).read_bytes())
-    model = create_model(build_job(), previous=previous)
-    for _ in range(5):
-        upload_update(contributor, model)
-        model = advance_model(model)
-    (tmp_path / LEDGER_NAME).unlink()
-    if is_old:
-        (tmp_path / LEDGER_NAME).write_bytes(copies[0])
-    assert "ledger lacks" not in caplog.text
-    restarted = build_contributor(tmp_path)
-    restarted.check_job(model, model.progress.closed_round_count)
-    assert restarted.get_remaining_cost() == pytest.approx(contributor.get_remaining_cost())
-    assert "ledger lacks" in caplog.text
-    upload_update(restarted, model)
-
-
-def save_round(model, participant_ids, closed_count=1):
-    round_id = model.progress.closed_round_count + closed_count
-    summary = RoundSummary(round_id, 14, round_id, b"", tuple(participant_ids))
-    return load_model(model.apply_aggregate(np.zeros(model.task.length, np.int32), summary).serialize())
-
-
-def test_refused_job_costs_no_lifetime_budget(tmp_path):
-    contributor, model = build_contributor(tmp_path), create_model(build_job(privacy=PrivacySettings(epsilon=50)))
-    with pytest.raises(JobRefusedError, match="weaker"):
-        contributor.check_job(model)
-    while not model.is_finished:
-        model = save_round(model, range(1, 15))
-    contributor.check_job(create_model(build_job(), previous=model.progress))
-    assert contributor.get_remaining_cost() == LIFETIME_COST
-
-
-@pytest.mark.parametrize("is_lost", [False, True])
-@pytest.mark.parametrize("later_job_count", [0, 1, 2])
-def test_restart_charges_own_and_abandoned_rounds_but_no_skipped_ones(tmp_path, is_lost, later_job_count):
-    contributor, model = build_contributor(tmp_path), create_model(build_job(rounds=600))
-    for index in range(30):
-        is_listed, abandoned_count = index % 3 == 0, int(index in (6, 7))
-        for _ in range(is_listed + abandoned_count):
-            upload_update(contributor, model)
-        model = save_round(model, range(14) if is_listed else range(1, 15), 1 + abandoned_count)
-    contributor.close()
-    if is_lost:
-        (tmp_path / LEDGER_NAME).unlink()
-    for _ in range(later_job_count):
-        model = create_model(build_job(), previous=model.progress)
-    restarted = build_contributor(tmp_path)
-    restarted.check_job(model, model.progress.closed_round_count)
-    spent_cost, restored_cost = (LIFETIME_COST - item.get_remaining_cost() for item in (contributor, restarted))
-    assert spent_cost <= restored_cost < 1.01 * spent_cost
-
-
-def test_rounds_without_a_list_are_charged_to_every_hospital():
-    model = advance_to(create_model(build_job()), "evaluation")
-    for progress in (model.progress, replace(model.progress, participation={})):
-        progress = replace(progress, round_count=progress.round_count + 1)
-        round_id = progress.closed_round_count + 1
-        budget = HospitalBudget(LearningSettings(), None, 0)
-        budget.synchronize_ledger(progress.record_round(RoundSummary(round_id, 2, round_id, b"", (1, 2))), round_id)
-        assert LIFETIME_COST - budget.get_remaining_cost() == pytest.approx(progress.spent_costs["train"])
-
-
-def test_wrong_counts_cost_a_few_rounds_or_at_most_the_signed_budget():
-    progress = advance_model(create_model(build_job(rounds=600))).progress
-    budget = HospitalBudget(LearningSettings(), None, 0)
-    budget.synchronize_ledger(progress, 10**12)
-    assert LIFETIME_COST - budget.get_remaining_cost() < 0.03 * progress.budget
-    budget = HospitalBudget(LearningSettings(), None, 0)
-    forged = replace(progress, spent_costs={"train": 1e20}, participation={"train": ParticipationCosts(1e20)})
-    budget.synchronize_ledger(forged, 0)
-    assert LIFETIME_COST - budget.get_remaining_cost() == pytest.approx(progress.budget)
-
-
 def test_job_that_the_lifetime_budget_cannot_finish_is_refused_at_its_start():
     contributor = build_contributor(lifetime_epsilon=10)
-    finish_job(create_model(build_job(rounds=20)), contributor)
+    model = finish_job(create_model(build_job(rounds=20)), contributor)
+    contributor.synchronize_costs({model.job_id: SiteCosts("closed")})
     with pytest.raises(JobRefusedError, match=r"lifetime_epsilon, which covers one job of epsilon=5\."):
         contributor.check_job(create_model(build_job()))
     finish_job(create_model(build_job(rounds=20, privacy=PrivacySettings(epsilon=5))), contributor)
 
 
-def test_hospital_whose_budget_a_forged_snapshot_has_spent_declines():
+def test_hospital_whose_budget_a_lying_leader_has_spent_declines():
     contributor, model = build_contributor(), advance_model(create_model(build_job()))
-    forged = replace(model.progress, spent_costs={"train": 1e9}, participation={})
-    contributor.check_job(GlobalModel(forged, model._arrays), 0)
+    contributor.synchronize_costs({model.job_id: SiteCosts("open", 1.0, {"train": 1e9})})
     for weight_limit in (1.0, 0.1, 0.002):
         with pytest.raises(PadsumError, match="affords weight=0,"):
             upload_update(contributor, model, model.plan_encoding(10, weight_limit))
@@ -229,38 +151,46 @@ def test_probe_costs_no_budget_and_no_round_and_carries_no_update():
     assert next_model.parameters is model.parameters
 
 
-def spend_from_empty_disk(progress, closed_round_count, attempt_count):
+@pytest.mark.parametrize("job_count", [2, 4, 1000])
+def test_round_ids_of_other_jobs_are_not_charged(job_count):
+    alone = interleaved = create_model(create_vector_job(10, rounds=600)).progress
+    for count in range(1, 151):
+        alone = alone.record_round(RoundSummary(count, 40, count))
+        interleaved = interleaved.record_round(RoundSummary(count * job_count, 40, count))
+    assert interleaved.spent_cost == alone.spent_cost == pytest.approx(alone.budget * 150 / 601)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_every_admitted_job_finishes_although_twelve_are_interleaved(tmp_path, is_restarted):
+    budget = HospitalBudget(LearningSettings(), tmp_path, 0)
+    models = [create_model(create_vector_job(10, rounds=10)) for _ in range(12)]
+    for index in list(range(12)) * 10:
+        budget = HospitalBudget(LearningSettings(), tmp_path, 0) if is_restarted else budget
+        with suppress(JobRefusedError):
+            assert charge_upload(budget, models[index].progress) > 0.999
+            models[index] = advance_model(models[index])
+    assert [model.round_count for model in models] == [10] * 8 + [0] * 4
+
+
+def test_uploads_of_another_job_do_not_reset_the_retry_limit():
     budget = HospitalBudget(LearningSettings(), None, 0)
-    budget.synchronize_ledger(progress, closed_round_count)
-    return sum(charge_upload(budget, progress) ** 2 for _ in range(attempt_count)) * progress.max_round_cost
+    retried, other = (create_model(create_vector_job(10, rounds=600)).progress for _ in range(2))
+    for _ in range(30):
+        weight, _ = charge_upload(budget, retried), charge_upload(budget, other)
+    assert weight <= 0.1
+    assert budget.ledger.get_job_cost("train", retried.job_id) <= retried.charge_attempts(30).spent_cost
 
 
-@pytest.mark.parametrize("update_count", [1, 2])
-def test_test_rounds_that_were_lost_before_an_update_are_restored(update_count):
-    model = advance_to(create_model(build_job(rounds=30)), "test")
-    cost = spend_from_empty_disk(model.progress, 0, 2)
-    for index in range(update_count):
-        model = load_model(model.update_job(replace(model.job, rounds=40 + index)).serialize())
-    assert model.progress.get_spent_cost("test", model.progress.closed_round_count + 2) == pytest.approx(cost)
-    progress = advance_to(advance_model(model, closed_count=3), "test").progress
-    cost += spend_from_empty_disk(progress, 0, 1)
-    assert cost < 7 / 6 * progress.max_round_cost and compute_epsilon(cost, 1e-5) < 8
-
-
-def test_rounds_that_were_lost_before_a_job_was_stopped_are_restored_in_the_next_job():
-    progress = advance_to(create_model(build_job(rounds=30)), "test").progress
-    previous = progress.charge_unsaved_rounds(progress.closed_round_count + 2)
-    budget = HospitalBudget(LearningSettings(), None, 0)
-    budget.synchronize_ledger(create_model(build_job(), previous=previous).progress, 0)
-    assert budget.ledger.get_job_cost("test", progress.job_id) == pytest.approx(spend_from_empty_disk(progress, 0, 2))
-
-
-@pytest.mark.parametrize("former_ids", [(), (3,)])
-def test_site_that_rejoins_under_a_new_id_keeps_its_lifetime_cost(former_ids):
-    model = create_model(build_job(rounds=10))
-    while not model.is_finished:
-        model = save_round(model, range(14))
-    budget = HospitalBudget(LearningSettings(former_hospital_ids=former_ids), None, 40)
-    budget.synchronize_ledger(create_model(build_job(), previous=model.progress).progress, 0)
-    expected_cost = model.progress.spent_costs["train"] * len(former_ids)
-    assert LIFETIME_COST - budget.get_remaining_cost() == pytest.approx(expected_cost)
+def test_rest_of_a_budget_is_released_only_by_a_stored_close(tmp_path):
+    log, settings = CostLog(), LearningSettings(lifetime_epsilon=10)
+    first, budget = log.start_job(create_vector_job(10, rounds=100)), HospitalBudget(settings, tmp_path, 0)
+    charge_upload(budget, first.progress)
+    second = log.start_job(first.job)
+    assert budget.find_shortage(second.progress)
+    assert log.start_session(budget).find_shortage(second.progress) is None
+    assert HospitalBudget(settings, tmp_path, 0).find_shortage(second.progress)
+    charge_upload(budget, second.progress)
+    restarted = HospitalBudget(settings, tmp_path, 0)
+    restarted.synchronize_costs(dict.fromkeys((first.job_id, second.job_id), SiteCosts("open")))
+    with pytest.raises(JobRefusedError, match="has closed its account"):
+        charge_upload(restarted, first.progress)

@@ -10,16 +10,16 @@ from padsum.datasets.importer import import_dataset
 from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
-from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
 from padsum.learning.progress import SPLITS
+from padsum.protocol.costs import SiteCosts
 from tests.support.learning import (
     advance_model,
     build_contributor,
     build_dataset,
     build_examples,
     build_job,
-    save_round,
     upload_update,
 )
 
@@ -32,11 +32,6 @@ def select_dataset(train=range(20), validation=range(20, 30), test=range(30, 40)
     splits = (examples.select_rows(np.array(rows)) for rows in (train, validation, test))
     fields = dict(zip(SPLITS, splits, strict=True)) | {"revision": next(REVISIONS), "importer_version": "0.4.0"}
     return dataclasses.replace(build_dataset(1), **fields)
-
-
-def replace_importer(dataset, importer_version=""):
-    """The default is the version of a release up to 0.3.0."""
-    return dataclasses.replace(dataset, importer_version=importer_version)
 
 
 FIRST_DATASET = select_dataset()
@@ -53,8 +48,12 @@ def model(tmp_path):
     return model
 
 
-def compute_split_costs(directory, dataset, model, logged_import_ids=(), former_hospital_ids=()):
-    contributor = build_contributor(directory, dataset=dataset, former_hospital_ids=former_hospital_ids)
+def compute_split_costs(directory, dataset, model, logged_import_ids=(), listed_ids=()):
+    """`listed_ids` are the hospital IDs under which the job has read the site. Its present one is 0."""
+    contributor = build_contributor(directory, dataset=dataset)
+    contributor.synchronize_costs(
+        dict.fromkeys(contributor.ledger.accounts, SiteCosts()) | {model.job_id: SiteCosts("open", 1.0, {}, listed_ids)}
+    )
     contributor.logged_import_ids = logged_import_ids
     contributor.compute(model)
     contributor.close()
@@ -129,24 +128,19 @@ def test_old_record_accepts_only_logged_imports(tmp_path, model):
 
 @pytest.mark.parametrize("has_uploaded", [False, True])
 def test_record_traces_no_import_if_the_job_has_read_the_site_under_a_former_id(tmp_path, model, has_uploaded):
-    model, logged_ids = save_round(model, 9, (7,)), (FIRST_DATASET.revision,)
+    logged_ids = (FIRST_DATASET.revision,)
     assert is_accepted(tmp_path, FIRST_DATASET, model, logged_ids, (7,))
     assert not is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded, (7,))
-    assert is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded, (8,))
+    assert is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded)
 
 
 def test_refusal_for_a_former_id_names_the_setting(tmp_path, model):
     with pytest.raises(JobRefusedError, match=r"hospital IDs \[7\].*former_hospital_ids.*--accept"):
-        compute_split_costs(tmp_path, select_dataset(), save_round(model, 9, (7,)), (), (7, 8))
-
-
-@pytest.mark.xfail(reason="a new site cannot be told from a removed one with a new import", strict=True)
-def test_unrelated_site_with_the_default_former_ids_joins_a_running_job(tmp_path):
-    assert is_accepted(tmp_path, FIRST_DATASET, save_round(create_model(build_job()), 1, (7,)), (), (7,))
+        compute_split_costs(tmp_path, select_dataset(), model, (), (7,))
 
 
 def test_return_to_an_earlier_job_accepts_the_same_rows_under_a_new_revision(tmp_path, model):
-    assert is_accepted(tmp_path, FIRST_DATASET, create_model(build_job(), previous=model.progress))
+    assert is_accepted(tmp_path, FIRST_DATASET, create_model(build_job()))
     assert is_accepted(tmp_path, select_dataset(), model, (FIRST_DATASET.revision,))
 
 
@@ -154,7 +148,7 @@ def test_return_to_an_earlier_job_accepts_no_import_that_may_move_its_removed_pa
     reduced = select_dataset(range(18))
     logged_ids = FIRST_DATASET.revision, reduced.revision
     assert is_accepted(tmp_path, reduced, model, logged_ids[:1])
-    assert is_accepted(tmp_path, reduced, create_model(build_job(), previous=model.progress))
+    assert is_accepted(tmp_path, reduced, create_model(build_job()))
     assert is_accepted(tmp_path, reduced, model, logged_ids)
     assert not is_accepted(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model, logged_ids)
 
@@ -194,39 +188,23 @@ def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model
     assert not is_accepted(tmp_path, dataclasses.replace(dataset, **splits), model)
 
 
-@pytest.mark.parametrize(
-    ("importer_version", "participant_ids", "expected"),
-    [("0.4.0", (0, 1), False), ("", (0, 1), True), ("0.4.0", (1,), True)],
-)
-def test_job_of_an_earlier_release_has_not_read_a_later_import(tmp_path, importer_version, participant_ids, expected):
-    dataset = replace_importer(select_dataset(), importer_version)
-    assert is_accepted(tmp_path, dataset, save_round(create_model(build_job()), 1, participant_ids)) == expected
+@pytest.mark.parametrize("listed_ids", [(), (0,), (0, 7)])
+def test_listed_site_without_a_record_or_a_logged_import_is_refused(tmp_path, listed_ids):
+    assert is_accepted(tmp_path, select_dataset(), create_model(build_job()), (), listed_ids) == (not listed_ids)
 
 
 @pytest.mark.parametrize("has_record", [False, True])
-def test_import_of_an_earlier_release_is_not_trusted_for_the_rounds_of_a_former_id(tmp_path, model, has_record):
+def test_only_the_logged_import_is_trusted_for_the_rounds_of_a_former_id(tmp_path, model, has_record):
     if not has_record:
         (tmp_path / PATIENTS_NAME).unlink()
-    model, dataset = save_round(model, 9, (7,)), replace_importer(select_dataset(test=range(30, 50)))
+    dataset = select_dataset(test=range(30, 50))
     assert not is_accepted(tmp_path, dataset, model, (), (7,))
     assert is_accepted(tmp_path, dataset, model, (dataset.revision,), (7,))
 
 
-def test_site_that_rejoined_under_an_earlier_release_may_have_moved_its_patients(tmp_path):
-    model = save_round(save_round(create_model(build_job()), 1, (7,)), 2, (0,))
-    assert not is_accepted(tmp_path, replace_importer(select_dataset(), ""), model, (), (7,))
-
-
-@pytest.mark.xfail(reason="no earlier release has recorded what it read", strict=True, raises=AssertionError)
-def test_first_start_after_an_upgrade_refuses_an_earlier_releases_import_that_moves_patients(tmp_path, model):
-    (tmp_path / PATIENTS_NAME).unlink()
-    dataset = replace_importer(select_dataset(range(30, 40), test=range(20)))
-    assert not is_accepted(tmp_path, dataset, save_round(model, 9, (0,)))
-
-
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_does_not(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
-    assert compute_split_costs(tmp_path, dataset, create_model(build_job(), previous=model.progress)) == [0, 0, 0]
+    assert compute_split_costs(tmp_path, dataset, create_model(build_job())) == [0, 0, 0]
     assert not is_accepted(tmp_path, dataset, model)
     assert is_accepted(tmp_path, FIRST_DATASET, model)
 

@@ -1,192 +1,273 @@
 """A ledger that has missed uploads, and coordinators that have missed a revision or lie about the past."""
 
-from contextlib import suppress
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import ConfigError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
-from padsum.learning.model import create_model, sign_update
+from padsum.learning.model import create_model
 from padsum.learning.privacy.accounting import compute_epsilon
-from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.ledger import PrivacyLedger
-from padsum.masking.policy import create_policy
-from padsum.protocol.hospital.updates import Updates
-from padsum.protocol.model import RoundSummary
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
+from padsum.learning.settings import LearningSettings
+from padsum.protocol.costs import PrivacyCosts, SiteCosts
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
-from tests.support.learning import ConstantTrainer, advance_model, build_contributor, save_round, upload_update
+from padsum.protocol.weights import choose_weight_limit
+from tests.support.costs import CostLog
+from tests.support.learning import (
+    NO_PRIVACY,
+    ConstantTrainer,
+    advance_model,
+    advance_to,
+    build_contributor,
+    build_job,
+    save_round,
+    upload_update,
+)
 from tests.support.operators import AUTHORITY, create_operator_signer
 
 JOB = create_vector_job(10, rounds=100)
 
 
-class HospitalProcess:
-    """One process of hospital 0, with the calls that the hospital's state machine makes."""
-
-    def __init__(self, model, closed_round_count=0):
-        self._contributor = build_contributor(trainer=ConstantTrainer(1))
-        self._updates = Updates(self._contributor, max_staleness_s=600)
-        self.receive_model(model, closed_round_count=closed_round_count)
-
-    def receive_model(self, model, included_round_id=0, active_round_ids=(), closed_round_count=0, listed_round_id=0):
-        self._model = model
-        self._updates.record_outcome(active_round_ids, included_round_id)
-        self._updates.record_listed_round(listed_round_id)
-        self._updates.handle_model(model, True, closed_round_count or model.progress.closed_round_count)
-
-    def upload_update(self, round_id):
-        self._updates.is_pipelined = True
-        assert self._updates.start_computation(self._model, 0, 0.0)
-        self._updates.handle_contribution(self._contributor.compute(self._model), 0.0)
-        self._updates.release_contribution(10.0)
-        plan = SimpleNamespace(round_id=round_id, encoding=b"", policy=create_policy(40), plan_hash=b"%d" % round_id)
-        self._updates.take_update(self._model, plan)
-
-    def count_charged_rounds(self, model):
-        return round(
-            self._contributor.ledger.get_job_cost("train", model.progress.job_id) / model.progress.max_round_cost
-        )
+def start_process(directory=None, has_copy=False):
+    ledger = PrivacyLedger(directory / LEDGER_NAME, directory / "copy") if has_copy else None
+    return HospitalBudget(LearningSettings(), directory, 0, ledger)
 
 
-def run_own_rounds(process, model, round_ids):
-    for round_id in round_ids:
-        process.upload_update(round_id)
-        process.receive_model(model := save_round(model, round_id), round_id)
+def charge_upload(budget, model, weight_limit=None):
+    """Return what the upload reveals."""
+    budget.accept_revision(model.progress)
+    budget.reserve_round(model.progress)
+    return budget.charge_upload(model.progress, weight_limit) ** 2 * model.progress.max_round_cost
+
+
+def run_rounds(budget, log, model, round_count):
+    for _ in range(round_count):
+        charge_upload(budget, model)
+        model = log.save_round(model)
     return model
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_lost_or_old_ledger_is_restored_from_the_log(tmp_path, caplog, is_old):
+    budget, log, copies = start_process(tmp_path), CostLog(), []
+    for round_count in (10, 10, 10, 5):
+        model = log.start_job(build_job(rounds=10))
+        model = run_rounds(log.start_session(budget), log, model, round_count)
+        copies.append((tmp_path / LEDGER_NAME).read_bytes())
+    (tmp_path / LEDGER_NAME).unlink()
+    if is_old:
+        (tmp_path / LEDGER_NAME).write_bytes(copies[0])
+    assert "ledger lacks" not in caplog.text
+    restarted = log.start_session(start_process(tmp_path))
+    assert restarted.ledger.get_lifetime_cost() == pytest.approx(
+        budget.ledger.get_lifetime_cost(), rel=1e-2 * is_old + 1e-9
+    )
+    assert restarted.ledger.get_lifetime_cost() >= budget.ledger.get_lifetime_cost() * (1 - 1e-12)
+    assert "ledger lacks" in caplog.text
+    assert charge_upload(restarted, model) == pytest.approx(charge_upload(budget, model))
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("later_job_count", [0, 1, 2])
+def test_restart_charges_the_closed_rounds_that_list_the_site_and_no_others(tmp_path, is_lost, later_job_count):
+    budget, model = start_process(tmp_path), (log := CostLog()).start_job(build_job(rounds=600))
+    for index in range(30):
+        is_listed, closed_count = index % 3 == 0, 1 + (index in (6, 7))
+        for _ in range(is_listed * closed_count):
+            charge_upload(budget, model)
+        model = log.save_round(model, range(14) if is_listed else range(1, 15), closed_count)
+    budget.ledger.flush()
+    if is_lost:
+        (tmp_path / LEDGER_NAME).unlink()
+    for _ in range(later_job_count):
+        log.start_job(build_job())
+    restarted = log.start_session(start_process(tmp_path))
+    assert restarted.ledger.get_lifetime_cost() == pytest.approx(budget.ledger.get_lifetime_cost())
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_log_bounds_what_closed_rounds_reveal_whatever_the_site_misses_or_forgets(seed):
+    generator, budget, revealed = np.random.default_rng(seed), start_process(), {}
+    model = (log := CostLog()).start_job(build_job(rounds=30))
+    while not model.is_finished:
+        budget = log.start_session(start_process()) if generator.random() < 0.2 else budget
+        weight_limit = choose_weight_limit({0: budget.get_weight(model.progress)}, 1, 1)[0]
+        is_listed, is_closed, is_saved = generator.random(3) < (0.8, 0.7, 0.4)
+        cost, split = charge_upload(budget, model, weight_limit), model.progress.split
+        if is_closed:
+            log.close_round(model, (0, 1) if is_listed else (1,), model.plan_encoding(10, weight_limit))
+            revealed[split] = revealed.get(split, 0.0) + cost * is_listed
+            logged_cost = log.costs.select_site_costs([0])[model.job_id].costs.get(split, 0.0)
+            assert revealed[split] <= logged_cost * (1 + 1e-9)
+            model = advance_model(model) if is_saved else model
+    assert 0.3 * model.progress.budget < max(revealed.values()) <= model.progress.budget
+
+
 @pytest.mark.parametrize("has_next_job", [False, True])
-def test_process_is_charged_for_the_rounds_of_a_standby_copy(has_next_job):
-    process = HospitalProcess(model := create_model(JOB))
-    model = run_own_rounds(process, model, range(1, 7))
-    for round_id in range(7, 20):
-        model = save_round(model, round_id)
-    process.receive_model(create_model(JOB, previous=model.progress) if has_next_job else model, included_round_id=19)
-    assert process.count_charged_rounds(model) == 19
+def test_process_is_charged_for_the_saved_and_abandoned_rounds_of_a_standby_copy(has_next_job):
+    budget, log = start_process(), CostLog()
+    model = run_rounds(budget, log, log.start_job(JOB), 6)
+    log.close_round(run_rounds(log.start_session(start_process()), log, model, 12))
+    if has_next_job:
+        log.start_job(JOB)
+    assert log.start_session(budget).ledger.get_lifetime_cost() == pytest.approx(19 * model.progress.max_round_cost)
 
 
-@pytest.mark.parametrize("is_saved", [False, True])
-def test_empty_disk_is_charged_for_the_round_that_was_open_at_the_restart(is_saved):
-    process = HospitalProcess(model := save_round(create_model(JOB), 1))
-    model = save_round(model, 2) if is_saved else save_round(model, 3, (1, 2))
-    process.receive_model(model, included_round_id=2 if is_saved else 1)
-    assert process.count_charged_rounds(model) == 2
+def test_refused_job_costs_no_lifetime_budget():
+    contributor, log = build_contributor(), CostLog()
+    with pytest.raises(JobRefusedError, match="weaker"):
+        contributor.check_job(model := log.start_job(build_job(privacy=PrivacySettings(epsilon=50))))
+    log.save_round(model, range(1, 15), closed_count=3)
+    log.force_recovery(log.costs)
+    assert log.start_session(contributor).ledger.get_account(model.job_id).committed_cost == 0
 
 
-def test_own_overlapping_upload_does_not_hide_that_of_the_earlier_process():
-    process = HospitalProcess(model := save_round(create_model(JOB), 1))
-    process.upload_update(3)
-    process.receive_model(model := save_round(model, 2), included_round_id=2, active_round_ids=(3,))
-    assert process.count_charged_rounds(model) == 3
+@pytest.mark.parametrize("former_ids", [(), (3,)])
+def test_site_that_rejoins_under_a_new_id_keeps_its_lifetime_cost(former_ids):
+    model = (log := CostLog()).start_job(build_job(rounds=10))
+    while not model.is_finished:
+        model = log.save_round(model, range(14))
+    ledger = log.start_session(start_process(), (40, *former_ids)).ledger
+    assert ledger.get_lifetime_cost() == pytest.approx(model.spent_cost * len(former_ids))
 
 
-def test_only_process_is_not_charged_for_skipped_round_ids():
-    process = HospitalProcess(model := create_model(JOB))
-    assert process.count_charged_rounds(run_own_rounds(process, model, [1, 2, 6, 7, 12])) == 5
+@pytest.mark.parametrize("is_updated", [False, True])
+def test_abandoned_test_rounds_are_restored_after_an_update_or_a_stop(is_updated):
+    budget, model = start_process(), advance_to((log := CostLog()).start_job(build_job(rounds=30)), "test")
+    for _ in range(2):
+        weight_limit = choose_weight_limit({0: budget.get_weight(model.progress)}, 1, 1)[0]
+        charge_upload(budget, model, weight_limit)
+        log.close_round(model, encoding=model.plan_encoding(10, weight_limit))
+    cost = budget.ledger.get_job_cost("test", model.job_id)
+    if not is_updated:
+        log.start_job(JOB)
+    restarted = log.start_session(start_process())
+    assert restarted.ledger.get_job_cost("test", model.job_id) == pytest.approx(cost)
+    if is_updated:
+        cost += charge_upload(restarted, advance_to(model.update_job(replace(model.job, rounds=40)), "test"))
+        assert cost < 7 / 6 * model.progress.max_round_cost and compute_epsilon(cost, 1e-5) < 8
 
 
-@pytest.mark.parametrize("abandoned_count", [0, 1])
-def test_site_that_no_round_lists_is_charged_for_abandoned_rounds_but_not_for_skipped_ids(abandoned_count):
-    progress = create_model(JOB).progress.record_round(RoundSummary(1, 14, 1, b"", (1, 2), 7))
-    progress = progress.record_round(RoundSummary(5 + abandoned_count, 14, 2, b"", (2, 3), 7 + abandoned_count))
-    counts = [progress.participation["train"].get_hospital_cost([key]) / progress.max_round_cost for key in range(4)]
-    assert np.subtract(counts, abandoned_count) == pytest.approx([0, 4, 5, 4])
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize(
+    ("privacy", "listed_id", "expected_count"), [(NO_PRIVACY, 0, 1), (NO_PRIVACY, 1, 0), (PrivacySettings(), 0, 0)]
+)
+def test_empty_disk_counts_an_earlier_job_without_privacy(is_lost, privacy, listed_id, expected_count):
+    (log := CostLog()).save_round(log.start_job(build_job(privacy=privacy)), (listed_id,))
+    log.start_job(JOB)
+    if is_lost:
+        log.force_recovery(log.costs)
+    assert len(log.start_session(start_process()).ledger.list_unprotected_jobs()) == expected_count
 
 
-def test_lifetime_cost_adds_up_each_jobs_most_expensive_split():
-    ledger = PrivacyLedger(None)
-    for split, job_id, cost in [("train", "a", 2), ("test", "a", 1), ("train", "b", 1), ("test", "b", 3)]:
-        ledger.raise_job_cost(split, job_id, cost)
-    assert ledger.get_lifetime_cost() == 5
+def test_forged_costs_are_limited_by_the_signed_budget_or_dropped_by_the_administrator():
+    budget, model, forged = start_process(), create_model(JOB), SiteCosts("open", 0.0, {"train": 1e20}, (0,))
+    budget.synchronize_costs({model.job_id: replace(forged, budget=1e20), "ab": forged})
+    budget.accept_revision(model.progress)
+    for job_id in budget.ledger.accounts:
+        budget.ledger.update_account(job_id, lambda account: account.confirm_charges())
+    assert (budget.ledger.get_lifetime_cost(), budget.ledger.list_unprotected_jobs()) == (model.progress.budget, [])
 
 
-def test_no_flipped_bit_changes_a_cost(tmp_path):
-    path = tmp_path / LEDGER_NAME
-    PrivacyLedger(path).reserve_cost("train", "ab12", 0.04, 0.04)
-    content = path.read_bytes()
-    for index in range(8 * len(content)):
-        damaged = bytearray(content)
-        damaged[index // 8] ^= 1 << index % 8
-        path.write_bytes(damaged)
-        with suppress(PadsumError):
-            assert PrivacyLedger(path).get_job_cost("train", "ab12") == 0.04
+@pytest.mark.parametrize("has_logged_job", [False, True])
+@pytest.mark.parametrize("process", ["running", "restarted", "restarted in the job", "without data"])
+def test_recovery_costs_the_own_charges_only_if_the_process_ran_throughout(tmp_path, process, has_logged_job):
+    budget, log = start_process(tmp_path, has_copy=True), CostLog()
+    model = run_rounds(budget, log, log.start_job(JOB), 2)
+    remaining_costs = log.costs if has_logged_job else PrivacyCosts()
+    budget = log.start_session(start_process(tmp_path, True)) if process == "restarted in the job" else budget
+    run_rounds(budget, log, model, 3)
+    log.force_recovery(remaining_costs)
+    if process == "without data":
+        (tmp_path / LEDGER_NAME).unlink()
+    budget = start_process(tmp_path, has_copy=True) if process in ("restarted", "without data") else budget
+    log.start_session(budget).ledger.flush()
+
+    ledger = log.start_session(restarted := start_process(tmp_path, has_copy=True)).ledger
+    own_cost = pytest.approx(5 * model.progress.max_round_cost)
+    assert ledger.get_lifetime_cost() == (own_cost if process == "running" else model.progress.budget)
+    with pytest.raises(JobRefusedError, match="has ended"):
+        charge_upload(restarted, model)
+    ledger.update_account(model.job_id, lambda account: account.confirm_charges())
+    assert log.start_session(restarted).ledger.get_lifetime_cost() == own_cost
+
+
+def test_site_without_any_record_counts_the_whole_budget_of_a_lost_job_that_lists_it():
+    model = (log := CostLog()).save_round(log.start_job(JOB))
+    log.force_recovery(log.costs)
+    assert log.start_session(start_process()).ledger.get_lifetime_cost() == model.progress.budget
+
+
+def test_job_goes_on_once_an_old_log_that_lacked_it_is_replaced(tmp_path):
+    model = run_rounds(start_process(tmp_path), log := CostLog(), log.start_job(JOB), 2)
+    budget = log.start_session(CostLog().start_session(start_process(tmp_path)))
+    charge_upload(budget, model)
+    assert budget.ledger.get_lifetime_cost() == pytest.approx(3 * model.progress.max_round_cost)
 
 
 def test_revision_never_goes_back_even_after_a_crash(tmp_path):
     model, contributor = advance_model(create_model(JOB)), build_contributor(tmp_path, ConstantTrainer(1))
     upload_update(contributor, model)
-    upload_update(contributor, model.update_job(replace(JOB, privacy=PrivacySettings(epsilon=4))))
+    upload_update(contributor, updated := model.update_job(replace(JOB, privacy=PrivacySettings(epsilon=4))))
     for hospital in (contributor, build_contributor(tmp_path, ConstantTrainer(1))):
         for replayed in (model, model.update_job(JOB)):
             with pytest.raises(JobRefusedError, match="does not follow revision=1"):
                 hospital.compute(replayed)
-    upload_update(contributor, model.update_job(sign_update(model.progress, JOB, None, lost_count=1)))
+    upload_update(contributor, updated.update_job(JOB))
 
 
-@pytest.mark.parametrize("is_old", [False, True], ids=["lost", "old"])
-def test_ledger_counts_a_job_whose_signer_is_revoked_until_it_is_signed_again(is_old):
-    first_model, contributor = create_model(JOB, signer=create_operator_signer()), build_contributor()
-    model = save_round(first_model, 1)
-    if is_old:
-        with suppress(JobRefusedError):
-            contributor.check_job(first_model, 0)
+def test_ledger_counts_a_job_whose_signer_is_revoked():
+    model = (log := CostLog()).save_round(log.start_job(JOB, signer=create_operator_signer()))
     key_digest = compute_key_digest(x509.load_der_x509_certificate(model.progress.signed_job.signature.certificate))
+    contributor = log.start_session(build_contributor())
     contributor.set_trust(AUTHORITY.certificate, replace(Roster("test", 1, (), (), 0), revoked_keys=(key_digest,)))
     with pytest.raises(JobRefusedError, match="revoked"):
-        contributor.check_job(model, 1)
-    assert contributor.ledger.get_lifetime_cost() == model.progress.spent_costs["train"]
-    assert contributor.ledger.get_job_cost("train", model.progress.job_id) == 0
+        contributor.check_job(model)
+    assert contributor.ledger.get_lifetime_cost() == pytest.approx(model.spent_cost)
 
 
-def test_restarts_do_not_raise_the_cost_of_lost_rounds_above_the_federations(tmp_path):
-    model = save_round(create_model(JOB), 1)
-    uploaded_cost = 0.0
+def test_restarts_do_not_raise_the_cost_of_abandoned_rounds_above_the_models(tmp_path):
+    model, uploaded_cost = (log := CostLog()).save_round(log.start_job(JOB)), 0.0
     for closed_round_count in range(1, 31):
-        contributor = build_contributor(tmp_path, ConstantTrainer(1))
         # The last process's round is still open.
-        contributor.check_job(model, max(closed_round_count - 1, 1))
-        before = contributor.ledger.get_lifetime_cost()
-        upload_update(contributor, model, model.plan_encoding(10, contributor.get_weight(model)))
-        uploaded_cost += contributor.ledger.get_lifetime_cost() - before
-        contributor.close()
-    assert uploaded_cost <= model.progress.get_spent_cost("train", 31) - model.progress.get_spent_cost("train")
-
-
-@pytest.mark.parametrize("is_own", [False, True])
-def test_process_is_charged_for_a_copy_that_uploaded_only_in_abandoned_rounds(is_own):
-    process = HospitalProcess(model := create_model(JOB))
-    model = run_own_rounds(process, model, range(1, 7))
-    if is_own:
-        process.upload_update(9)
-    process.receive_model(model, included_round_id=6, closed_round_count=9, listed_round_id=9)
-    assert process.count_charged_rounds(model) == (7 if is_own else 9)
+        (budget := start_process(tmp_path)).restore_attempts(model.progress, max(closed_round_count - 1, 1))
+        uploaded_cost += charge_upload(budget, model)
+    assert uploaded_cost <= model.progress.charge_attempts(31).spent_cost - model.spent_cost
 
 
 def test_update_cannot_lower_epsilon_below_what_abandoned_rounds_have_spent():
     model = save_round(create_model(JOB), 1)
     job = replace(JOB, privacy=PrivacySettings(epsilon=compute_epsilon(1.5 * model.progress.max_round_cost, 1e-5)))
-    assert model.update_job(job, closed_round_count=1).job == job
+    assert model.update_job(job).job == job
     with pytest.raises(ConfigError, match="already spent"):
-        model.update_job(job, closed_round_count=2)
+        model.replace_progress(model.progress.charge_attempts(2)).update_job(job)
 
 
-@pytest.mark.xfail(reason="a ledger cannot know of uploads that only lying coordinators have seen", strict=True)
-@pytest.mark.parametrize("is_copy", [False, True], ids=["lost ledger", "second copy"])
-def test_lying_coordinators_cannot_spend_a_budget_twice(tmp_path, is_copy):
-    first_model, spent_cost = create_model(replace(JOB, rounds=10)), 0.0
-    for name in ("first", "second" if is_copy else "first"):
-        (tmp_path / name).mkdir(exist_ok=True)
-        (tmp_path / name / LEDGER_NAME).unlink(missing_ok=True)
-        contributor, model = build_contributor(tmp_path / name, ConstantTrainer(1)), first_model
-        with suppress(JobRefusedError):
-            while not model.is_finished:
-                upload_update(contributor, model)
-                model = advance_model(model)
-        spent_cost += contributor.ledger.get_lifetime_cost()
-    assert spent_cost <= first_model.progress.budget
+def replay_job(budget, model):
+    """Return what a site reveals to coordinators that deny all earlier rounds of the job."""
+    budget.synchronize_costs({model.job_id: SiteCosts()})
+    revealed_cost = 0.0
+    while not model.is_finished:
+        revealed_cost, model = revealed_cost + charge_upload(budget, model), advance_model(model)
+    return revealed_cost
+
+
+@pytest.mark.parametrize("lost_name", [LEDGER_NAME, "copy"])
+def test_lying_coordinators_cannot_spend_a_budget_twice_after_the_loss_of_one_file(tmp_path, lost_name):
+    model = create_model(replace(JOB, rounds=10))
+    first_cost = replay_job(start_process(tmp_path, has_copy=True), model)
+    (tmp_path / lost_name).unlink()
+    assert first_cost + replay_job(start_process(tmp_path, has_copy=True), model) <= model.progress.budget
+
+
+def test_lying_coordinators_get_one_budget_from_each_independent_copy_of_a_site():
+    model = create_model(replace(JOB, rounds=10))
+    for budget in (start_process(), start_process()):
+        assert (
+            0.9 * model.progress.budget < replay_job(budget, model) + replay_job(budget, model) <= model.progress.budget
+        )

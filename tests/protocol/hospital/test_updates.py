@@ -60,5 +60,5 @@ def test_computation_follows_the_masking_unless_rounds_wait_for_it(min_period, i
 @pytest.mark.parametrize(("is_finished", "expected_problem"), [(False, "sign it again"), (True, "")])
 def test_refusal_of_a_finished_job_is_no_problem(is_finished, expected_problem):
     updates = Updates(mock.Mock(**{"check_job.side_effect": PadsumError("sign it again")}), 900.0)
-    updates.handle_model(SimpleNamespace(is_finished=is_finished), True, 0)
+    updates.handle_model(SimpleNamespace(is_finished=is_finished), True)
     assert updates.problem == expected_problem

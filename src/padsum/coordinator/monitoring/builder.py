@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.ledgers import get_reported_progress
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.coordinator.monitoring.links import LinkAnalysis, analyze_links
 from padsum.coordinator.monitoring.recent_rounds import RecentRounds
@@ -19,7 +18,7 @@ from padsum.datapath.routes import LARGE_ROSTER_SIZE
 from padsum.datapath.status import AggregatorStatus
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
-from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
 from padsum.scheduling.decisions import Wait, WaitCause
@@ -141,13 +140,14 @@ def select_shortage(wait: Wait | None, scheduler: Scheduler) -> Wait | None:
 
 def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: bool, now: float) -> FederationStatus:
     model = leader.history.model if leader.history is not None else None
-    progress = get_reported_progress(leader, model.progress) if isinstance(model, GlobalModel) else None
+    progress = model.progress if isinstance(model, GlobalModel) else None
     privacy = PrivacySettings() if progress is None else progress.job.privacy
+    job_cost = 0.0 if model is None else leader.state.privacy_costs.get_job_cost(model.job_id)
     return replace(
         status,
         is_leader=True,
         job=progress,
-        epsilon=compute_spent_epsilon(progress, status.closed_round_count) if progress and privacy.enabled else None,
+        epsilon=compute_epsilon(job_cost, privacy.delta) if progress and privacy.enabled else None,
         is_job_finished=model is not None and model.is_finished,
         expired_key_bytes=leader.sessions.expired_key_bytes,
         active_rounds=tuple(
@@ -160,7 +160,7 @@ def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: 
             for round_id, round_ in leader.rounds.items()
         ),
         field_bits=leader.field_bits,
-        hospitals=describe_hospitals(leader, privacy.delta, now),
+        hospitals=describe_hospitals(leader, now),
         link_problems=tuple(
             LinkProblem(link, penalty.reason, max(penalty.ends_at - now, 0.0))
             for link, penalty in sorted(leader.health.link_penalties.items())

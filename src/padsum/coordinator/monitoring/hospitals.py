@@ -25,10 +25,10 @@ MIN_REPORTED_SILENCE_S = 3.0
 _RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0", 3: "padsum 0.3.0", 4: "padsum 0.4.0"}
 
 
-def describe_hospitals(leader: Leader, delta: float, now: float) -> tuple[HospitalStatus, ...]:
+def describe_hospitals(leader: Leader, now: float) -> tuple[HospitalStatus, ...]:
     live_ids = leader.get_live_ids(now)
     members = leader.sessions.roster.hospitals
-    hospitals = (_describe_hospital(member, leader, member.member_id in live_ids, delta, now) for member in members)
+    hospitals = (_describe_hospital(member, leader, member.member_id in live_ids, now) for member in members)
     versions = get_peer_protocol_versions()
     return tuple(
         add_release(item, versions.get(f"hospital-{item.hospital_id}", PROTOCOL_VERSION)) for item in hospitals
@@ -46,7 +46,7 @@ def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStat
     )
 
 
-def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: float, now: float) -> HospitalStatus:
+def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float) -> HospitalStatus:
     session = leader.sessions.get_session(member.member_id)
     report = None if session is None else session.status
     penalty = leader.health.hospital_penalties.get(member.member_id)
@@ -97,7 +97,9 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
         missed_round_count=leader.state.count_missed_rounds(member.member_id),
-        remaining_epsilon=None if report is None else interpolate_epsilon(report.remaining_cost, delta),
+        remaining_epsilon=None
+        if report is None
+        else interpolate_epsilon(report.budget.remaining_cost, report.budget.delta),
     )
 
 
@@ -109,7 +111,7 @@ def interpolate_epsilon(cost: float, delta: float) -> float | None:
     return float(f"{math.exp(log_epsilon):.3g}")
 
 
-@lru_cache(maxsize=2)
+@lru_cache(maxsize=16)
 def _tabulate_epsilon(delta: float) -> tuple[Floats, Floats]:
     epsilons = np.geomspace(MIN_TABLE_EPSILON, MAX_EPSILON, EPSILON_TABLE_LENGTH)
     return np.log([compute_cost_limit(epsilon, delta) for epsilon in epsilons.tolist()]), np.log(epsilons)

@@ -57,14 +57,11 @@ def compute_epsilon(cost: float, delta: float) -> float:
     return _find_boundary(lambda epsilon: _compute_delta(epsilon, math.sqrt(cost)) > delta, MAX_EPSILON)
 
 
-def compute_spent_epsilon(progress: JobProgress, closed_round_count: int = 0) -> float:
-    """Return the job's patient-level epsilon so far, which is infinite without privacy.
-
-    `closed_round_count` is the log's count for the job, which may include rounds closed after this version.
-    """
-    if not progress.job.privacy.enabled:
-        return math.inf
-    return compute_epsilon(progress.get_job_cost(closed_round_count), progress.job.privacy.delta)
+def compute_spent_epsilon(progress: JobProgress) -> float:
+    """Return the patient-level epsilon of the rounds up to this version, which is infinite without privacy."""
+    return (
+        compute_epsilon(progress.spent_cost, progress.job.privacy.delta) if progress.job.privacy.enabled else math.inf
+    )
 
 
 @lru_cache(maxsize=16)

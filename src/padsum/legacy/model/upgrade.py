@@ -13,4 +13,7 @@ def upgrade_progress(progress: JobProgress) -> dict[str, Any]:
     if progress.started_in_format1:
         # Format 1 selected a best version at any noise level.
         fields["highest_evaluation"] = fields["highest_evaluation"] or fields["best_evaluation"]
+    charged = progress.charge_unsaved_rounds(progress.logged_closed_count)
+    costs = charged.get_patient_costs({"train": 0.0, **charged.spent_costs})
+    fields["spent_costs"] = {split: costs[split] for split in charged.spent_costs}
     return fields | {"is_replay_only": True, "has_record_level_rounds": progress.started_in_format1}

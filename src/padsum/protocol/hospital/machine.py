@@ -89,6 +89,7 @@ class HospitalIdentity:
     # Whether a link has buffered key, which each new session destroys.
     buffers_key: bool = False
     import_id: str = ""
+    former_hospital_ids: tuple[int, ...] = ()
 
 
 @dataclass
@@ -259,6 +260,7 @@ class Hospital:
                     if plan.round_id > self._versions.durable.version.round_id
                 },
                 import_id=self._identity.import_id,
+                former_hospital_ids=self._identity.former_hospital_ids,
             )
             self._effects.append(Send(hello, coordinator_id))
 
@@ -306,10 +308,10 @@ class Hospital:
         self._discard_rounds(self._rounds.keys() - set(acceptance.active_round_ids))
         self.session.handle_acceptance()
         self._end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
-        self._updates.record_listed_round(acceptance.listed_round_id)
+        self._updates.synchronize_costs(acceptance.job_costs, self._versions.model, acceptance.closed_round_count)
         if (model := self._versions.model) is not None:
             is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
-            self._updates.handle_model(model, is_descendant, acceptance.closed_round_count)
+            self._updates.handle_model(model, is_descendant)
 
     def _handle_publish(self, step: Publish) -> None:
         body = step.entry.body
@@ -320,7 +322,7 @@ class Hospital:
         self._effects += self._versions.handle_publish(step, body)
         self._end_rounds(body.round_id, body.round_id if self._identity.hospital_id in body.participant_ids else 0)
         if self._versions.model is not None:
-            self._updates.handle_model(self._versions.model, True, body.closed_round_count)
+            self._updates.handle_model(self._versions.model, True)
 
     def _handle_plan(self, plan: RoundPlan, assignment: MemberAssignment) -> None:
         identity, model = self._identity, self._versions.model
@@ -460,10 +462,8 @@ class Hospital:
             return
         if status != sent:
             self._sent_status, self._has_offered_update = status, is_ready
-            remaining_cost = max(self._updates.get_remaining_cost(), 0.0)
             weight = 1.0 if model is None else self._updates.get_weight(model)
-            ledger = self._updates.summarize_ledger(model)
-            status = msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight, ledger=ledger)
+            status = msgspec.structs.replace(status, weight=weight, budget=self._updates.build_budget_report())
             self._effects.append(Send(status))
 
     def _report_stock(self, acceptance: SessionAccepted, now: float) -> None:

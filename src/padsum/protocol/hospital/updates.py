@@ -1,18 +1,17 @@
 """A hospital's updates between training and masking."""
 
 import math
-from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 from padsum.errors import PadsumError
 from padsum.masking.task import IntegerVector
+from padsum.protocol.costs import SiteCosts
 from padsum.protocol.hospital.effects import Compute
-from padsum.protocol.messages import LedgerSummary
+from padsum.protocol.messages import BudgetReport
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 # A training update waits while an evaluation round passes.
 MAX_PENDING_COUNT = 2
@@ -29,13 +28,11 @@ LEAD_TIME = 0.35
 class Encoder(Protocol):
     """The part of a contributor that runs on the protocol's thread."""
 
-    def check_job(self, model: Any, closed_round_count: int | None) -> None:
-        """Raise PadsumError if this hospital will not contribute to the model's job.
+    def check_job(self, model: Any) -> None:
+        """Raise PadsumError if this hospital will not contribute to the model's job."""
 
-        With `closed_round_count`, another process of this hospital may have uploaded in any of that many rounds.
-        """
-
-    def summarize_ledger(self, model: Any) -> LedgerSummary | None: ...
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts], model: Any, closed_round_count: int) -> None:
+        """Take the log's record, which includes the uploads of this hospital's other processes."""
 
     def encode(
         self, contribution: Any, model: Any, encoding: bytes, honest_count: int, plan_hash: bytes
@@ -45,7 +42,7 @@ class Encoder(Protocol):
     def choose_duration(self, contribution: Any, duration_s: float) -> float:
         """Return how long after its start a computation that took `duration_s` may count as finished."""
 
-    def get_remaining_cost(self) -> float: ...
+    def build_budget_report(self) -> BudgetReport: ...
 
     def get_weight(self, model: Any) -> float:
         """Return the highest weight that the privacy budget affords for the next update."""
@@ -66,43 +63,6 @@ class PendingUpdate:
     base_current_at: float
     contribution: object = None
     duration_s: float = 0.0
-
-
-class _ForeignUploads:
-    """Tracks whether a version may hold uploads that this process has not charged: a predecessor's, or a copy's."""
-
-    def __init__(self) -> None:
-        self.own_round_ids: deque[int] = deque(maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
-        self._own_active_count = 0
-        self._included_round_id = self._listed_round_id = 0
-        self._closed_round_count = -1
-        # The current version, and one for each round that the other process may have left active.
-        self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
-
-    def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
-        self._own_active_count = sum(round_id in active_round_ids for round_id in self.own_round_ids)
-        if included_round_id <= self._included_round_id:
-            return
-        self._included_round_id = included_round_id
-        if included_round_id in self.own_round_ids:
-            # Rounds end in order, so this version covers all earlier uploads.
-            self._remaining_version_count = min(self._remaining_version_count, 1)
-        else:
-            self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
-
-    def record_listed_round(self, round_id: int) -> None:
-        """`round_id` is the last closed round that lists this hospital. It may have been unmasked, but not saved."""
-        if round_id > max(self._listed_round_id, self._included_round_id) and round_id not in self.own_round_ids:
-            self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
-        self._listed_round_id = round_id
-
-    def count_rounds(self, closed_round_count: int) -> int | None:
-        """Return how many of the job's rounds must be charged, or None if this process has charged all uploads."""
-        if not self._remaining_version_count:
-            return None
-        self._remaining_version_count -= closed_round_count != self._closed_round_count
-        self._closed_round_count = closed_round_count
-        return closed_round_count + self._own_active_count
 
 
 class Updates:
@@ -127,35 +87,37 @@ class Updates:
         self._update_count = 0
         self._lineage = 0
         self._retry_delay_s = FIRST_RETRY_S
-        self._is_job_refused = False
+        self._is_job_refused = self._has_job_ended = False
         self._pending_round_id: int | None = None
-        self._foreign_uploads = _ForeignUploads()
         self._claimed_round_id, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
         self._next_successor_at = math.inf
 
-    def handle_model(self, model: Model, is_descendant: bool, closed_round_count: int) -> None:
+    def handle_model(self, model: Model, is_descendant: bool) -> None:
         if not is_descendant:
             self._lineage += 1
             self._pending.clear()
         self.retry_at = -math.inf
-        self.check_job(model, self._foreign_uploads.count_rounds(closed_round_count))
+        self.check_job(model)
 
-    def check_job(self, model: Model, closed_round_count: int | None = None) -> None:
+    def check_job(self, model: Model) -> None:
         try:
-            self._encoder.check_job(model, closed_round_count)
+            self._encoder.check_job(model)
         except PadsumError as error:
-            # A finished job needs no update, and can no longer be signed again or converted.
-            self._is_job_refused, self.problem = True, "" if model.is_finished else str(error)
+            # A finished or stopped job needs no update.
+            self._is_job_refused, self.problem = True, "" if model.is_finished or self._has_job_ended else str(error)
         else:
             if self._is_job_refused:
                 self._is_job_refused, self.problem = False, ""
 
-    def get_remaining_cost(self) -> float:
-        return self._encoder.get_remaining_cost()
+    def build_budget_report(self) -> BudgetReport:
+        return self._encoder.build_budget_report()
 
-    def summarize_ledger(self, model: Model | None) -> LedgerSummary | None:
-        return self._encoder.summarize_ledger(model)
+    def synchronize_costs(
+        self, job_costs: Mapping[str, SiteCosts], model: Model | None, closed_round_count: int
+    ) -> None:
+        self._encoder.synchronize_costs(job_costs, model, closed_round_count)
+        self._has_job_ended = model is not None and job_costs.get(model.job_id, SiteCosts()).state != "open"
 
     def get_weight(self, model: Model) -> float:
         return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
@@ -244,15 +206,10 @@ class Updates:
             update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants, plan.plan_hash
         )
         self._pending_round_id = plan.round_id
-        self._foreign_uploads.own_round_ids.append(plan.round_id)
         return update, vector
-
-    def record_listed_round(self, round_id: int) -> None:
-        self._foreign_uploads.record_listed_round(round_id)
 
     def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
         """Tell the encoder whether the last upload was saved, once its round is no longer active."""
-        self._foreign_uploads.record_outcome(active_round_ids, included_round_id)
         if self._pending_round_id is not None and self._pending_round_id not in active_round_ids:
             self._encoder.record_round_outcome(self._pending_round_id == included_round_id)
             self._pending_round_id = None

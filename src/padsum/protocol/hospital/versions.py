@@ -48,6 +48,9 @@ class Versions:
                 f"the leader's model version round_id={version.round_id} does not follow this hospital's "
                 f"round_id={known.round_id}"
             )
+        if not version.digest:
+            # A recovery has left the log without any model.
+            self.model = None
         model = self.model if snapshot is None else self._load_model(snapshot.model)
         for step in steps:
             model = apply_step(self._require_model(model), step)

@@ -1,8 +1,10 @@
 """The messages that bring a hospital up to date at the start of a session."""
 
-from collections.abc import Collection
+from collections.abc import Mapping
 
+from padsum.protocol.costs import SiteCosts
 from padsum.protocol.history import ModelHistory
+from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import LeaderMessage, SessionAccepted, Status
@@ -16,7 +18,7 @@ def build_acceptance(
     hospital_id: int,
     state: LogState,
     history: ModelHistory | None,
-    active_round_ids: Collection[int],
+    rounds: Mapping[int, LeaderRound],
 ) -> list[LeaderMessage]:
     """Return the SessionAccepted, preceded by the snapshot and the steps that it refers to."""
     session = sessions.get_session(hospital_id)
@@ -25,6 +27,12 @@ def build_acceptance(
     witness_entry = state.witness_entry
     if witness_entry is not None and (witness_entry.term, witness_entry.index) <= session.hello.witness_position:
         witness_entry = None
+    job_costs = state.privacy_costs.select_site_costs({hospital_id, *session.hello.former_hospital_ids})
+    for round_ in rounds.values():
+        # The upload of an earlier process can still be listed after this message.
+        if history is not None and round_.has_unlisted_upload(hospital_id):
+            cost = history.model.get_round_cost(round_.plan.encoding or b"")
+            job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost)
     acceptance = SessionAccepted(
         version=state.version,
         version_entry=state.version_entry,
@@ -40,9 +48,9 @@ def build_acceptance(
         witness_entry=witness_entry,
         step_count=len(steps),
         roster_version=sessions.roster.version,
-        active_round_ids=tuple(active_round_ids),
+        active_round_ids=tuple(rounds),
         heartbeat_interval_s=sessions.heartbeat_interval_s,
-        listed_round_id=state.last_listed_round_ids.get(hospital_id, 0),
+        job_costs=job_costs,
         import_ids=_get_import_ids(state, hospital_id, session.hello.import_id),
     )
     hello = sessions.record_acceptance(hospital_id)

@@ -1,0 +1,43 @@
+"""How the work of a job that has ended goes on in a new job, from its last model."""
+
+import shlex
+from collections.abc import Awaitable
+from pathlib import Path
+from typing import TypeVar
+
+from padsum.coordinator.requests import JobInfo, JobStateError
+from padsum.learning.job import JobSpec
+from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS
+from padsum.learning.weights import load_weights
+from padsum.operations.client import OperatorClient
+
+Result = TypeVar("Result")
+
+
+def describe_continuation(directory: Path, job: JobInfo | None) -> str:
+    """Return the commands that continue `job`, or an empty string if no model of it is known."""
+    if job is None or job.planned_round_count is None:
+        return ""
+    path = f"job-{job.number}-{job.job_id}.safetensors"
+    round_count = max(job.planned_round_count - job.round_count, min(job.planned_round_count, MIN_FINAL_JOB_ROUNDS))
+    export = ["export", str(directory), "--job", str(job.number), "--output", path, "--overwrite"]
+    start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
+    return (
+        f"To continue job {job.number} from its last model, as a new job with a new privacy budget:\n"
+        f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
+    )
+
+
+async def change_job(client: OperatorClient, directory: Path, change: Awaitable[Result]) -> Result:
+    """Await `change`. If it is refused for a stopped job, the error names the commands that continue that job."""
+    try:
+        return await change
+    except JobStateError as error:
+        job = (await client.list_jobs())[-1]
+        if job.status != "stopped":
+            raise
+        raise JobStateError(f"{error}\n{describe_continuation(directory, job)}") from None
+
+
+def read_job_settings(weights_path: Path) -> JobSpec:
+    return load_weights(weights_path).job

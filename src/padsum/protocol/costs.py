@@ -1,0 +1,100 @@
+"""What each job has cost in privacy, as the round log adds it up.
+
+A masked upload reveals nothing until its round is closed, and the list is committed before any pad is removed. So the
+closed rounds, saved or abandoned, are all that a job has released. learning.privacy.accounting defines the unit.
+"""
+
+from collections.abc import Collection
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+Split = Literal["train", "validation", "test"]
+Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
+JobId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]
+# A "closed" job has no further round. Neither has a "lost" one, but a forced recovery may have lost some of its rounds.
+CostState = Literal["open", "closed", "lost"]
+
+
+class RoundCost(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """An upload costs at most `max_cost`, and at most `remaining_share` of what its hospital has left of `budget`."""
+
+    job_id: JobId
+    split: Split
+    budget: Amount
+    max_cost: Amount
+    remaining_share: Amount
+
+    def add_cost(self, spent_cost: float) -> float:
+        """Return the cost after the upload. It rises with `spent_cost`, so a bound before it gives a bound after it."""
+        return spent_cost + min(self.max_cost, max(self.budget - spent_cost, 0.0) * self.remaining_share)
+
+
+class SplitCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`total_cost` is that of a hospital in every round, and `listed_costs` that of each listed one, by hospital ID.
+
+    Every hospital also pays `unlisted_cost`, for the rounds whose lists a release up to 0.4.0 has not added up.
+    """
+
+    total_cost: Amount = 0.0
+    listed_costs: dict[int, Amount] = {}
+    unlisted_cost: Amount = 0.0
+
+    def get_site_cost(self, hospital_ids: Collection[int]) -> float:
+        return min(self.unlisted_cost + sum(self.listed_costs.get(key, 0.0) for key in hospital_ids), self.total_cost)
+
+
+class SiteCosts(msgspec.Struct, frozen=True, array_like=True):
+    """One site's part of a JobCosts. `listed_ids` are those of its hospital IDs that a closed round lists."""
+
+    state: CostState = "open"
+    budget: Amount = 0.0
+    costs: dict[Split, Amount] = {}
+    listed_ids: tuple[int, ...] = ()
+
+    def add_upload(self, cost: RoundCost) -> "SiteCosts":
+        return replace(self, costs=self.costs | {cost.split: cost.add_cost(self.costs.get(cost.split, 0.0))})
+
+
+class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`budget` is the highest of any closed round, and 0 for a job without privacy."""
+
+    state: CostState = "open"
+    budget: Amount = 0.0
+    splits: dict[Split, SplitCosts] = {}
+
+    def select_site_costs(self, hospital_ids: Collection[int]) -> SiteCosts:
+        costs = {split: cost for split, item in self.splits.items() if (cost := item.get_site_cost(hospital_ids))}
+        listed_ids = {key for key in hospital_ids for item in self.splits.values() if key in item.listed_costs}
+        return SiteCosts(self.state, self.budget, costs, tuple(sorted(listed_ids)))
+
+
+class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Every job of the log, by job ID."""
+
+    jobs: dict[JobId, JobCosts] = {}
+
+    def get_job_cost(self, job_id: str) -> float:
+        """Return the highest cost of any patient. The splits have disjoint patients."""
+        return max((item.total_cost for item in self.jobs.get(job_id, JobCosts()).splits.values()), default=0.0)
+
+    def select_site_costs(self, hospital_ids: Collection[int]) -> dict[str, SiteCosts]:
+        """Return the costs of the site that has had `hospital_ids`, by job ID."""
+        return {job_id: job.select_site_costs(hospital_ids) for job_id, job in self.jobs.items()}
+
+    def add_job(self, job_id: str) -> "PrivacyCosts":
+        return self if job_id in self.jobs else PrivacyCosts(self.jobs | {job_id: JobCosts()})
+
+    def add_round(self, cost: RoundCost, participant_ids: Collection[int]) -> "PrivacyCosts":
+        job = self.jobs.get(cost.job_id, JobCosts())
+        split = job.splits.get(cost.split, SplitCosts())
+        listed_costs = {key: cost.add_cost(split.listed_costs.get(key, 0.0)) for key in participant_ids}
+        split = SplitCosts(cost.add_cost(split.total_cost), split.listed_costs | listed_costs, split.unlisted_cost)
+        job = JobCosts(job.state, max(job.budget, cost.budget), job.splits | {cost.split: split})
+        return PrivacyCosts(self.jobs | {cost.job_id: job})
+
+    def end_jobs(self, job_ids: Collection[str], state: CostState) -> "PrivacyCosts":
+        """Give `state` to those of `job_ids` that are open."""
+        jobs = {key: job for key, job in self.jobs.items() if key in job_ids and job.state == "open"}
+        return PrivacyCosts(self.jobs | {key: replace(job, state=state) for key, job in jobs.items()})
