@@ -21,7 +21,7 @@ from padsum.datasets.dataset import Dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import contributor, encoding
 from padsum.learning.contributor import Contributor
-from padsum.learning.local_work import compute_values
+from padsum.learning.local_work import LocalResult, compute_values
 from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 
@@ -70,7 +70,9 @@ class Observer:
 
         The kind "correct" is a whole job without a lie.
         """
-        with patch.object(contributor, "compute_values", self._get_cached_values):
+        with patch.object(
+            contributor, "compute_result", lambda *arguments: LocalResult(self._get_cached_values(*arguments))
+        ):
             if "training" in kinds:
                 self._forge_training_models()
             if "correct" in kinds:

@@ -1,6 +1,7 @@
 import csv
 import importlib
 import os
+import runpy
 import sys
 from pathlib import Path
 
@@ -240,3 +241,20 @@ def test_invalid_scores_give_no_exact_metrics(simulate_plugin, tmp_path, data, m
     assert list(result.exact_metrics.values()) == [None]
     with pytest.raises(PadsumError, match=r"NaN|expected probabilities"):
         api.simulate_job(api.build_job(data, privacy={"enabled": False}, **options), data, hospital_count=12)
+
+
+@pytest.mark.parametrize("module_name", ["failing_client", "__main__"])
+def test_private_simulation_raises_the_error_of_a_plugin_that_begins_to_fail(data, tmp_path, monkeypatch, module_name):
+    pytest.importorskip("flwr")
+    (path := tmp_path / "failing_client.py").write_text(
+        "import numpy, flwr.client\n"
+        "class Client(flwr.client.NumPyClient):\n"
+        "    get_parameters = lambda self, config: [numpy.zeros(2)]\n"
+        "    fit = lambda self, arrays, config: ({1: arrays, 2: arrays}[config['server_round']], 1, {})\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys.modules["__main__"], "Client", runpy.run_path(path)["Client"], raising=False)
+    with pytest.raises(PadsumError, match=r"round 3 failed at 12 of 12 hospitals: .*KeyError\W+3"):
+        api.simulate_job(
+            api.build_job(data, rounds=20, trainer=f"flower:{module_name}:Client"), data, hospital_count=12
+        )

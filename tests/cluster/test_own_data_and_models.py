@@ -153,7 +153,7 @@ def test_flower_client_needs_no_imported_data_set(tmp_path):
     for hospital_id in range(HOSPITAL_COUNT):
         np.savez(tmp_path / f"{hospital_id}.npz", features=np.eye(4), labels=np.ones((4, 1)))
     (tmp_path / "job.toml").write_text(
-        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 4\n'
+        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 4\ntraining_s = 5\ntensor_roles.local = [1]\n'
         f'trainer_options = {{data-directory = "{tmp_path}", feature-count = 4, learning-rate = 0.5}}'
     )
     with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None}) as cluster:
@@ -171,7 +171,7 @@ def test_unmodified_flower_client_learns(tmp_path):
         np.savez(tmp_path / f"{hospital_id}.npz", features=examples.features, labels=examples.labels)
     options = {"data-directory": f'"{tmp_path}"', "feature-count": FEATURE_COUNT, "learning-rate": 0.5}
     with start_idle_cluster(tmp_path, {"trainer": trainer, "privacy": {"enabled": False}}) as cluster:
-        assignments = [f"trainer_options.{key}={value}" for key, value in options.items()]
+        assignments = [f"trainer_options.{key}={value}" for key, value in options.items()] + ["tensor_roles.local=[1]"]
         start_job(
             cluster, tmp_path / "dataset", f'trainer="{trainer}"', "rounds=10", "privacy.enabled=false", *assignments
         )

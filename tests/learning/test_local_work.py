@@ -45,7 +45,11 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
 @pytest.mark.parametrize("label_count", [1, 14])
 @pytest.mark.parametrize(
     ("level", "kind"),
-    [("label", "centering"), *product(["label", "vector"], ["training", "evaluation", "calibration", "test"])],
+    [
+        ("label", "centering"),
+        ("label", "evaluation"),
+        *product(["label", "vector"], ["training", "calibration", "test"]),
+    ],
 )
 def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_count, level, kind):
     model = advance_to(create_model(build_job(label_count, privacy=PrivacySettings(hospital_level=level))), kind)

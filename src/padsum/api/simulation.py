@@ -20,24 +20,25 @@ from padsum.api.calls import PathLike
 from padsum.api.reports import compute_local_metrics
 from padsum.datasets.dataset import Dataset, Examples, load_dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.errors import ConfigError, check_range
+from padsum.errors import ConfigError, PadsumError, check_range
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import InvalidValuesError, IsolatedTrainer
 from padsum.learning.plugins.loading import get_module_name, load_trainer
 from padsum.learning.plugins.messages import get_mapped_path
 from padsum.learning.plugins.prediction import LOCAL_TIMEOUT_S, create_predictor
-from padsum.learning.plugins.preparation import mark_variances, prepare_job, set_partition_count
+from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
-from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.simulation import Participation, SavedRound, create_contributors, simulate_rounds
 from padsum.learning.trainer import (
     FloatArray,
-    Inputs,
+    ModelDescription,
     Plugin,
     PredictionUnsupportedError,
     Trainer,
-    TrainerContext,
+    TrainerError,
     create_context,
+    describe_plugin,
 )
 from padsum.learning.weights import Weights, get_tested_weights
 from padsum.masking.policy import create_policy
@@ -77,7 +78,8 @@ def simulate_job(
     `hospital_count` defaults to 40.
     This uses no key and charges no budget, so the result is not private. It runs the code that `job.trainer` names,
     in a process per hospital, or in this process if `__main__` defines it.
-    `seed` decides the parts and the dropouts, never the noise.
+    `seed` decides the parts and the dropouts, never the noise. Raise TrainerError if the plug-in fails at most
+    hospitals in one round, even with privacy. `job.training_s` does not apply.
     """
     from padsum.learning.report.page import compute_test_metrics
 
@@ -92,11 +94,15 @@ def simulate_job(
             directory = stack.enter_context(TemporaryDirectory(prefix="padsum-simulation-"))
             dataset, *sites = (_map_large_arrays(item, directory) for item in (dataset, *sites))
             job = set_partition_count(job, hospital_count)
+            if job.has_flower_client:  # Its hospitals need `job.tensors`.
+                with ExitStack() as first_stack:
+                    job, _ = prepare_job(job, _open_plugins(job, 1, first_stack)[0])
             plugins = _open_plugins(job, hospital_count, stack)
             job, parameters = prepare_job(job, plugins[0])
         model = create_model(job, parameters)
         contributors = create_contributors(job, sites, plugins)
         for saved_round in simulate_rounds(model, contributors, Participation(dropout_count, seed=seed)):
+            _check_errors(saved_round)
             model = saved_round.model
         weights = get_tested_weights(model)
         predict = create_predictor(weights, plugins[0] if plugins else None)
@@ -112,11 +118,28 @@ def simulate_job(
     return SimulationResult(weights, model.progress, compute_test_metrics(model.progress), exact_metrics)
 
 
+def _check_errors(saved_round: SavedRound) -> None:
+    errors, progress = saved_round.errors, saved_round.base_model.progress
+    if 2 * len(errors) > len(saved_round.exact_values):
+        cause = str(errors[0]) if isinstance(errors[0], PadsumError) else repr(errors[0])
+        raise TrainerError(
+            f"the {progress.kind} computation of round {progress.round_count + 1} failed at {len(errors)} of "
+            f"{len(saved_round.exact_values)} hospitals: {cause}"
+        ) from errors[0]
+
+
 @dataclass(frozen=True)
 class _CopyingTrainer:
     """Passes copies to `trainer`, so that a write to an array lasts for one call, as in a hospital."""
 
     trainer: Trainer
+
+    def describe_model(self) -> ModelDescription:
+        return describe_plugin(self.trainer)
+
+    def start_round(self, round_number: int) -> None:
+        if start_round := getattr(self.trainer, "start_round", None):
+            start_round(round_number)
 
     def get_initial_parameters(self) -> FloatArray:
         return self.trainer.get_initial_parameters()
@@ -128,16 +151,6 @@ class _CopyingTrainer:
         return self.trainer.predict(parameters.copy(), np.array(features))
 
 
-class _SimulatedTrainer(IsolatedTrainer):
-    """Finds modules as the caller does, and lets single scores fail, as a private hospital does."""
-
-    def __init__(self, import_path: str, context: TrainerContext) -> None:
-        super().__init__(import_path, context, LOCAL_TIMEOUT_S, tuple(map(str, sys.path)))
-
-    def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = True) -> NDArray[np.floating]:
-        return super().predict(parameters, features, allows_failures)
-
-
 def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[Plugin]:
     """Load the plug-in in a process per hospital. A module has no state of its own hospital, so all share one."""
     hospital_ids = range(1 if job.has_module else hospital_count)
@@ -145,11 +158,11 @@ def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[P
     if get_module_name(job.trainer) == "__main__":  # No other process can import a notebook's definitions.
         plugins = [load_trainer(job.trainer, context) for context in contexts]
         return plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
-    if job.has_flower_client:
-        tensors = mark_variances(replace(contexts[0], tensors=()), partial(_SimulatedTrainer, job.trainer)).tensors
-        contexts = [replace(context, tensors=tensors) for context in contexts]
     executor = stack.enter_context(ThreadPoolExecutor(get_whole_core_count()))
-    processes = [stack.enter_context(closing(_SimulatedTrainer(job.trainer, item))) for item in contexts]
+    # As at a private hospital, single scores may fail.
+    create_process = partial(IsolatedTrainer, job.trainer, checks_scores=False, reveals_errors=True)
+    search_paths = tuple(map(str, sys.path))
+    processes = [stack.enter_context(closing(create_process(item, LOCAL_TIMEOUT_S, search_paths))) for item in contexts]
     processes[0].load_plugin()  # Alone, since it may fail, or download a file that the others then find.
     list(executor.map(IsolatedTrainer.load_plugin, processes))
     return list(processes)

@@ -35,6 +35,8 @@ def write_report(
         return
     api.save_report(report, output_path, overwrite=overwrite)
     typer.echo(f"Wrote the report of job {report.job.name!r} to {output_path}.")
+    if report.learning_problem:
+        typer.echo(f"warning: {report.learning_problem}", err=True)
     for item in report.statistic_rounds:
         if item.missing_hospitals:
             typer.echo(f"note: The {item.kind} round {item.round_id} lacks {', '.join(item.missing_hospitals)}.")

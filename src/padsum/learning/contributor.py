@@ -3,8 +3,8 @@
 import math
 import secrets
 import threading
-from collections.abc import Callable, Mapping
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -17,28 +17,28 @@ from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
 from padsum.learning.admission import (
-    JobRefusedError,
     JobVerifier,
     check_compatibility,
     check_model_format,
 )
 from padsum.learning.balancing import jitter_label_weights
+from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import BUILTIN_TRAINER
-from padsum.learning.local_work import compute_values
+from padsum.learning.local_work import compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
-from padsum.learning.patient_scores import PatientPredictor
+from padsum.learning.plugins.failures import append_signal
+from padsum.learning.plugins.hosting import HostedPlugin, PluginHost
 from padsum.learning.plugins.messages import pin_files
-from padsum.learning.privacy.accounting import get_overlap_weight
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.readiness import ReadinessSchedule
-from padsum.learning.progress import JobProgress, RoundKind
+from padsum.learning.progress import RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.settings import LearningSettings
-from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
+from padsum.learning.trainer import FloatArray, Plugin, Trainer
 from padsum.learning.upload_noise import UploadNoise
 from padsum.masking.policy import Policy
 from padsum.protocol.costs import SiteCosts
@@ -56,15 +56,18 @@ _MIN_STALENESS_WEIGHT = 0.25
 class Contribution:
     """Exact local values for the task `task_id`. `Contributor.encode` consumes them.
 
-    `private_kind` is the round's kind if the job has privacy. `padding_s` is how much longer the computation would
-    have taken with a record that hangs the plug-in, or None if no record can.
+    `private_kind` is the round's kind if the job has privacy. `plugin` is the process that has computed the values.
+    `failure_signal` and `error` are those of `local_work.LocalResult`.
     """
 
     task_id: str
     training_count: int
     values: NDArray[np.floating] | None = field(repr=False)
     private_kind: RoundKind | None = None
-    padding_s: float | None = field(default=None, repr=False)
+    fixed_duration_s: float | None = None
+    plugin: HostedPlugin | None = None
+    failure_signal: float = field(default=0.0, repr=False)
+    error: Exception | None = None
     is_charged: bool = False
     noise_secret: bytes = field(default_factory=partial(secrets.token_bytes, 32), repr=False)
 
@@ -96,8 +99,9 @@ class Contributor:
         self.former_hospital_ids = settings.former_hospital_ids
         self.logged_import_ids: tuple[str, ...] = ()  # Those of the last SessionAccepted.
         self._given_trainer = trainer
-        self._plugin: tuple[tuple[str, TrainerContext, bool], Plugin] | None = None
-        self._plugin_stack = ExitStack()
+        self._plugins = PluginHost(settings, hospital_id)
+        # By job ID, why the last computation gave only noise. Only this site's administrator may see it.
+        self.local_problems: dict[str, str] = {}
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id, ledger)
         self.ledger = self._budget.ledger
@@ -154,14 +158,28 @@ class Contributor:
         # Whatever can raise comes first, since the time of an error is not hidden.
         if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
             self._budget.bind_patients(progress, self._dataset, self.logged_import_ids)
-        trainer = self._open_trainer(progress)
+        is_hosted = not (self._given_trainer or progress.job.has_builtin_head)
+        plugin = self._plugins.open_plugin(progress) if is_hosted else None
+        trainer = plugin or self._given_trainer
+        if start_round := getattr(trainer, "start_round", None):
+            start_round(progress.training_count + 1)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
-        values = compute_values(model, self._dataset, trainer, self.hospital_count)
+        result = compute_result(model, self._dataset, trainer, self.hospital_count)
         private_kind = progress.kind if progress.job.privacy.enabled else None
-        padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else None
-        contribution = Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
+        contribution = Contribution(
+            model.task.task_id,
+            progress.training_count,
+            result.values,
+            private_kind,
+            self._plugins.get_fixed_duration(progress.job),
+            plugin,
+            result.failure_signal,
+            result.error,
+        )
+        problem = f"this hospital sends only noise to job {progress.job.name!r}: {result.error}"
+        self.local_problems = self.local_problems | {progress.job_id: problem if result.error else ""}
         self._last_contribution = contribution
         return contribution
 
@@ -169,9 +187,14 @@ class Contributor:
         """Return how long after its start the computation of `contribution` may count as finished."""
         if contribution.private_kind is None:
             return duration_s
-        kind, padding_s = contribution.private_kind, contribution.padding_s
-        is_fixed = kind == "training" and padding_s is not None
-        return self._readiness.choose_duration(kind, duration_s + (padding_s or 0.0), is_fixed)
+        if fixed_s := contribution.fixed_duration_s:
+            return fixed_s * max(math.ceil(duration_s / fixed_s), 1)
+        return self._readiness.choose_duration(contribution.private_kind, duration_s)
+
+    def retain_jobs(self, job_ids: Collection[str]) -> None:
+        """End the plug-ins of all other jobs, with their running calls. This does not block."""
+        self._plugins.retain_jobs(job_ids)
+        self.local_problems = {key: problem for key, problem in self.local_problems.items() if key in job_ids}
 
     def encode(
         self,
@@ -193,6 +216,9 @@ class Contributor:
             raise PadsumError(f"the contribution to task_id={contribution.task_id} is already encoded")
         if contribution.task_id != model.task.task_id:
             raise PadsumError(f"a contribution to task_id={contribution.task_id} does not fit {model.task.task_id}")
+        if contribution.plugin is not None and not self._plugins.is_open(contribution.plugin):
+            # Whether that has interrupted the computation depends on the number of records.
+            raise PadsumError(f"the job was stopped after the computation for task_id={contribution.task_id} had begun")
         self.check_job(model)
         self.record_round_outcome(included=False)
         progress = model.progress
@@ -204,10 +230,12 @@ class Contributor:
             return noise.quantize_values(quantizer, np.zeros(value_count, np.float32))
         weight = self._budget.charge_upload(progress, weight_limit)
         contribution.is_charged = True
+        weight *= get_split_weight(progress.job, progress.split)
+        signal = weight * contribution.failure_signal
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
-        weight *= get_overlap_weight(progress.job)
-        if progress.split != "train" and progress.job.hospital_level == "label":
+        has_label_weights = progress.split != "train" and not progress.job.bounds_hospital_statistics
+        if has_label_weights and progress.job.hospital_level == "label":
             source = noise.create_source("label weights", values)
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)
         if progress.kind != "training":
@@ -218,7 +246,9 @@ class Contributor:
             weight *= max(compute_staleness_weight(progress.job, lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:
                 update = np.multiply(values, weight, dtype=np.float32)
-                return self._encode_with_feedback(update, model, quantizer, noise)
+                return self._encode_with_feedback(update, signal, model, quantizer, noise)
+            if progress.job.has_plugin and progress.job.privacy.enabled:
+                values, weight = append_signal(progress.job, values * np.float32(weight), signal), 1.0
         return noise.quantize_values(quantizer, values, weight)
 
     def record_round_outcome(self, included: bool) -> None:
@@ -229,7 +259,7 @@ class Contributor:
                 actions[included]()
 
     def close(self) -> None:
-        self._plugin_stack.close()
+        self._plugins.close()
         # Both files are safe as they are: the ledger overstates the cost, and feedback can be recomputed.
         with suppress(OSError):
             self.ledger.flush()
@@ -259,34 +289,6 @@ class Contributor:
                     revert()
             self._control_revert = None
 
-    def _open_trainer(self, progress: JobProgress) -> Plugin | None:
-        """Each job loads the plug-in anew, since its code may have changed."""
-        job, signed_job = progress.job, progress.signed_job
-        if self._given_trainer or job.has_builtin_head:
-            return self._given_trainer
-        context = create_context(job, self._hospital_id)
-        key = progress.job_id, context, job.privacy.enabled
-        if self._plugin is None or self._plugin[0] != key:
-            from padsum.learning.plugins.isolation import IsolatedTrainer
-            from padsum.learning.plugins.preparation import mark_variances
-            from padsum.learning.plugins.separation import PrivateModuleTrainer, SeparatedTrainer
-
-            self._plugin = None
-            self._plugin_stack.close()
-            if job.has_flower_client and not (signed_job and signed_job.decode_statement().has_traced_variances):
-                timeout_s = self._settings.trainer_timeout_s
-                context = mark_variances(context, partial(IsolatedTrainer, self._settings.trainer, timeout_s=timeout_s))
-            separated_type = partial(SeparatedTrainer, min_duration_s=self._settings.min_training_s or 0.0)
-            private_type = PrivateModuleTrainer if job.has_module else separated_type
-            trainer_type = private_type if job.privacy.enabled else IsolatedTrainer
-            trainer = trainer_type(self._settings.trainer, context, self._settings.trainer_timeout_s)
-            self._plugin_stack.callback(trainer.close)
-            trainer.load_plugin()
-            if job.has_module and describe_plugin(trainer).tensors != job.tensors:
-                raise JobRefusedError(f"job.tensors differs from the tensors of this hospital's {job.trainer!r}")
-            self._plugin = key, trainer
-        return self._plugin[1]
-
     def _synchronize_feedback(self, model: GlobalModel) -> None:
         """Store the feedback of the model's task, or load it if this process has none yet."""
         if self._feedback is not None and self._feedback.task_id == _get_feedback_id(model):
@@ -309,7 +311,7 @@ class Contributor:
             write_durably(self._feedback_path, data)
 
     def _encode_with_feedback(
-        self, update: FloatArray, model: GlobalModel, quantizer: Quantizer, noise: UploadNoise
+        self, update: FloatArray, signal: float, model: GlobalModel, quantizer: Quantizer, noise: UploadNoise
     ) -> NDArray[np.int8]:
         progress, job = model.progress, model.job
         quantize = partial(noise.quantize_values, quantizer)
@@ -320,7 +322,7 @@ class Contributor:
             if job.control_variates:
                 control = feedback.advance_control(progress.training_count)
                 self._control_revert = model, partial(feedback.restore_control, control.copy(), progress.training_count)
-                symbols = quantize(update, offset=control)
+                symbols = quantize(append_signal(job, update, signal), offset=append_signal(job, control, 0.0))
                 sent_values = symbols[: len(update)] * np.float32(quantizer.step)
                 self._pending_actions[True] = partial(feedback.record_sent_values, sent_values)
                 return symbols
@@ -331,7 +333,8 @@ class Contributor:
             self._pending_actions[False] = partial(feedback.restore_block, values, block)
         else:
             self._pending_actions[False] = partial(feedback.discard_update, earlier_values)
-        return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))
+        values = np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values)))
+        return quantize(append_signal(job, values, signal))
 
 
 def _get_feedback_id(model: GlobalModel) -> str:

@@ -24,6 +24,8 @@ def format_history(progress: JobProgress) -> str:
         return f"{lines[0]}\n" + (
             f"No evaluation yet; one runs every {interval} rounds." if interval else "No evaluation."
         )
+    if progress.evaluations[-1].is_vote_only:
+        return "\n".join([*lines, "", *_format_votes(progress)])
     lines += [
         "",
         f"{'Round':>8}  {'Hospitals':>9}  {'Clipped':>7}  {'Labels':>6}  {'Mean AUC':<14}  0.5{'1':>{_BAR_WIDTH - 3}}",
@@ -53,8 +55,26 @@ def format_history(progress: JobProgress) -> str:
     return "\n".join(lines)
 
 
+def _format_votes(progress: JobProgress) -> list[str]:
+    return [
+        f"{'Round':>8}  {'Hospitals':>9}  Vote",
+        *(
+            f"{item.round_count:>8}  {item.participant_count:>9}  {item.vote_margin:+.0f} +- "
+            f"{item.vote_standard_error:.0f}{'  best' * (item == progress.best_evaluation)}"
+            for item in progress.evaluations
+        ),
+        "",
+        "A vote is how many more hospitals prefer the version to the best earlier one than the reverse, with the",
+        "standard error from noise. This job measures an AUC only at its end; `padsum report` shows it.",
+    ]
+
+
 def find_learning_problem(progress: JobProgress) -> str | None:
     """Return a message unless the best version is clearly better than chance, or the job has no evaluation."""
+    if progress.plugin_failures.detected_round_count is not None:
+        return progress.plugin_failures.format_problem(progress.job)
+    if progress.evaluations and progress.evaluations[-1].is_vote_only:
+        return _find_low_test_auc(progress)
     evaluation = progress.best_evaluation
     if evaluation is None or evaluation.mean_auc is None:
         evaluation = progress.highest_evaluation
@@ -63,9 +83,15 @@ def find_learning_problem(progress: JobProgress) -> str | None:
     ):
         return None
     auc = "undefined" if evaluation is None else evaluation.format_mean_auc()
-    hint = "; with privacy, only a hospital's own log shows that its plug-in has failed"
-    has_hint = progress.job.has_plugin and progress.job.privacy.enabled
-    return f"the job may have learned nothing: its validation AUC is {auc}{hint * has_hint}"
+    return f"the job may have learned nothing: its validation AUC is {auc}"
+
+
+def _find_low_test_auc(progress: JobProgress) -> str | None:
+    if (final := progress.final_evaluation) is None or final.test is None:
+        return None
+    if any(auc and auc[1] > _MAX_CHANCE_AUC for auc in final.test.estimate_aucs()):
+        return None
+    return f"the job may have learned nothing: no label has a test AUC that is clearly above {_MAX_CHANCE_AUC}"
 
 
 def draw_curve(progress: JobProgress) -> bytes:

@@ -13,10 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
-from padsum.learning import head
+from padsum.learning import bounded_statistics, head
 from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.final import statistic
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.failures import get_signal_length
 from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
@@ -69,7 +70,7 @@ def get_block(progress: JobProgress) -> slice:
 
 def get_training_task(job: JobSpec, task_id: str = "training") -> Task:
     """Return the task of the job's training rounds, which are its largest unless the head is small."""
-    return Task(task_id, get_block_length(job) + CLIP_SYMBOL_COUNT, job.bound)
+    return Task(task_id, get_block_length(job) + get_signal_length(job) + CLIP_SYMBOL_COUNT, job.bound)
 
 
 def build_task(progress: JobProgress) -> Task:
@@ -248,6 +249,9 @@ def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
         return progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT
     label_count = len(progress.job.labels)
+    if progress.job.bounds_hospital_statistics:
+        is_final = progress.kind in FINAL_KINDS
+        return (label_count * bounded_statistics.ROW_LENGTH, 1 / math.sqrt(label_count)) if is_final else (1, 1.0)
     if progress.kind in FINAL_KINDS:
         max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)
         return label_count * statistic.ROW_LENGTH, max_value_share

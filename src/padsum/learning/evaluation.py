@@ -39,6 +39,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     """The result of the job's saved round number `round_count`, for the parameters that it left unchanged.
 
     `vote_margin` estimates how many more hospitals find them better than the best earlier ones than find them worse.
+    With `is_vote_only`, the round has measured no AUC.
     """
 
     round_id: int
@@ -48,6 +49,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     labels: tuple[LabelResult, ...]
     vote_margin: float = 0.0
     vote_standard_error: float = 0.0
+    is_vote_only: bool = False
 
     @property
     def defined_label_count(self) -> int:
@@ -66,6 +68,8 @@ class Evaluation(msgspec.Struct, frozen=True):
         return math.sqrt(math.fsum(error * error for error in errors)) / max(len(errors), 1)
 
     def format_mean_auc(self) -> str:
+        if self.is_vote_only:
+            return f"not measured; vote {self.vote_margin:+.0f} +- {self.vote_standard_error:.0f} hospitals"
         text = format_auc(self.mean_auc, self.standard_error)
         has_label_count = self.mean_auc is not None and len(self.labels) > 1
         return f"{text} over {self.defined_label_count} of {len(self.labels)} labels" if has_label_count else text

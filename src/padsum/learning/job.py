@@ -1,6 +1,7 @@
 """The specification of a training job, which the round log commits as part of the model."""
 
 import math
+from collections import Counter
 from typing import Annotated, Final, Literal, get_args
 
 import msgspec
@@ -17,6 +18,8 @@ IMAGE_BACKBONE_PREFIX: Final = "images@"  # Followed by the image size, for a mo
 MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
+MAX_TRAINING_S: Final = 86_400.0
+_DEFAULT_TRAINING_S: Final = 10.0
 _DEFAULT_CLIP_NORM: Final = 0.5
 _BOUNDED_CLIP_NORM: Final = 0.1  # At it, small hospitals too reach the bound on their norm.
 
@@ -72,6 +75,19 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return math.prod(self.shape)
 
 
+class TensorRoles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Indices of a Flower client's arrays. A `variance` is trained and kept non-negative; a `local` one is not sent."""
+
+    trained: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    variance: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    local: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+
+    def __post_init__(self) -> None:
+        counts = Counter((*self.trained, *self.variance, *self.local))
+        if repeated_indices := sorted(index for index, count in counts.items() if count > 1):
+            raise ConfigError(f"job.tensor_roles has the indices {repeated_indices} more than once")
+
+
 class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`rounds` counts all saved rounds: centering, training and evaluation. docs/training.md explains each field."""
 
@@ -90,6 +106,9 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # (journal/decisions/plugin-trainers.md).
     trainer: str = BUILTIN_TRAINER
     trainer_options: dict[str, bool | int | float | str] = {}
+    # With privacy, the time that an opaque plug-in has for each round. Every hospital reports readiness after it.
+    training_s: float | None = None
+    tensor_roles: TensorRoles = TensorRoles()
     # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
     parameter_count: int = 150_000
 
@@ -125,6 +144,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         check_range("job.parameter_count", self.parameter_count, 1, MAX_PARAMETER_COUNT)
         check_range("job.max_hospital_weight", self.max_hospital_weight, 1, 1_000_000)
         check_range("job.coordinate_fraction", self.coordinate_fraction, 0.01, 1)
+        if self.training_s is not None:
+            check_range("job.training_s", self.training_s, 0.1, MAX_TRAINING_S)
+        if self.tensor_roles != TensorRoles() and not self.has_flower_client:
+            raise ConfigError(f"job.tensor_roles applies to a Flower client, not to job.trainer={self.trainer!r}")
         if self.clip_norm is not None:
             check_range("job.clip_norm", self.clip_norm, 1e-9, 1e6)
         if self.learning_rate is not None:
@@ -147,6 +170,9 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")
         if not set(self.selection.views) <= set(VIEW_NAMES):
             raise ConfigError(f"job.views={list(self.selection.views)} must be among {', '.join(VIEW_NAMES)}")
+
+    def get_training_s(self) -> float:
+        return self.training_s or _DEFAULT_TRAINING_S
 
     def get_clip_norm(self) -> float:
         """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
@@ -195,13 +221,18 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.privacy.hospital_level if self.privacy.enabled else "off"
 
     @property
-    def has_flower_client(self) -> bool:
-        return self.trainer.startswith(FLOWER_PREFIX)
+    def has_opaque_plugin(self) -> bool:
+        """Whether the plug-in's own code reads the records, so that one patient can change all of its results."""
+        return self.has_plugin and not self.has_module
 
     @property
-    def has_overlapping_splits(self) -> bool:
-        """Whether one budget must cover training and statistics: a Flower client trains on patients of any split."""
-        return self.privacy.enabled and self.has_data and self.has_flower_client
+    def bounds_hospital_statistics(self) -> bool:
+        """Whether epsilon covers a whole hospital: the splits share one budget, and `bounded_statistics` applies."""
+        return self.privacy.enabled and self.has_data and (self.has_opaque_plugin or self.hospital_level == "vector")
+
+    @property
+    def has_flower_client(self) -> bool:
+        return self.trainer.startswith(FLOWER_PREFIX)
 
     @property
     def balances_classes(self) -> bool:

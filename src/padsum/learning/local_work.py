@@ -3,6 +3,7 @@
 import logging
 import math
 import secrets
+from dataclasses import dataclass, field
 from typing import cast
 
 import numpy as np
@@ -10,13 +11,14 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
-from padsum.learning import encoding
+from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values
 from padsum.learning.evaluation import VOTED_VALUE_SCALE, compute_vote
 from padsum.learning.final import statistic
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.patient_scores import predict_scores
+from padsum.learning.plugins import failures
 from padsum.learning.privacy.class_contrast import sum_class_contrasts
 from padsum.learning.privacy.hospital_bound import (
     FULL_WEIGHT_HOSPITAL_COUNT,
@@ -30,6 +32,7 @@ from padsum.learning.trainer import (
     FloatArray,
     GradientTrainer,
     Plugin,
+    PluginSetupError,
     PredictionUnsupportedError,
     Trainer,
     TrainerError,
@@ -48,25 +51,46 @@ class NonFiniteUpdateError(PadsumError):
     """The local result has a NaN or an infinite value."""
 
 
+@dataclass(frozen=True)
+class LocalResult:
+    """`error` may depend on one patient, so it stays at this hospital. `failure_signal` is sent under the noise."""
+
+    values: NDArray[np.floating] = field(repr=False)
+    failure_signal: float = field(default=0.0, repr=False)
+    error: Exception | None = None
+
+
 def compute_values(
     model: GlobalModel,
     dataset: Dataset | None,
     trainer: Plugin | None,
     hospital_count: int = FULL_WEIGHT_HOSPITAL_COUNT,
 ) -> NDArray[np.floating]:
+    return compute_result(model, dataset, trainer, hospital_count).values
+
+
+def compute_result(
+    model: GlobalModel,
+    dataset: Dataset | None,
+    trainer: Plugin | None,
+    hospital_count: int = FULL_WEIGHT_HOSPITAL_COUNT,
+) -> LocalResult:
     """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head.
 
-    A failure can depend on one patient, so with privacy it gives zeros, and only this hospital's log shows it.
+    A failure can depend on one patient, so with privacy it gives zeros, and is not raised.
     """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
         if model.progress.kind == "training" and not model.job.clips_patients:
-            return _compute_clipped_update(model, examples, cast(Trainer, trainer))
-        return _sum_patients(model, examples, trainer, hospital_count) if len(examples) else _create_zeros(model)
+            return LocalResult(_compute_clipped_update(model, examples, cast(Trainer, trainer)))
+        values = _sum_patients(model, examples, trainer, hospital_count) if len(examples) else _create_zeros(model)
+        if model.progress.kind == "training" and failures.get_signal_length(model.job) and len(examples):
+            return _build_module_result(model, values, examples, cast(GradientTrainer, trainer).get_failed_weight())
+        return LocalResult(values)
     except PredictionUnsupportedError:
-        return _create_zeros(model)
+        return LocalResult(_create_zeros(model))
     except Exception as error:
-        if not model.job.privacy.enabled:
+        if not model.job.privacy.enabled or isinstance(error, PluginSetupError):
             raise
         logger.error(
             "the %s computation failed, so this hospital sends only noise: %s",
@@ -74,7 +98,20 @@ def compute_values(
             error,
             exc_info=not isinstance(error, PadsumError),
         )
-        return _create_zeros(model)
+        if model.progress.kind == "training" and model.job.has_module:
+            signal = _build_module_result(model, _create_zeros(model), examples, math.inf).failure_signal
+            return LocalResult(_create_zeros(model), signal, error)
+        return LocalResult(_create_zeros(model), failures.OPAQUE_SIGNAL, error)
+
+
+def _build_module_result(
+    model: GlobalModel, values: NDArray[np.floating], examples: Examples, failed_weight: float
+) -> LocalResult:
+    patient_count = compute_row_weights(examples)[1]
+    failed_weight, max_norm = min(failed_weight, patient_count), get_max_norm(model.job, "training")
+    error = TrainerError(f"the module has no finite gradient for {failed_weight:.0f} of {patient_count} patients")
+    values, signal = failures.add_module_signal(values, failed_weight, patient_count, max_norm)
+    return LocalResult(values, signal, error if 2 * failed_weight > patient_count else None)
 
 
 def compute_row_weights(examples: Examples) -> tuple[FloatArray, int]:
@@ -106,6 +143,8 @@ def _sum_patients(
         groups = BuiltinHead(job).sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
+    elif job.bounds_hospital_statistics:
+        return _compute_bounded_statistic(model, examples, trainer)
     else:
         compute_statistic = _evaluate_parameters if kind == "evaluation" else _compute_final_values
         return compute_statistic(model, examples, trainer, weights, get_max_label_weight(job, kind, hospital_count))
@@ -137,13 +176,33 @@ def _compute_final_values(
     if progress.kind == "test" and final is not None:
         from padsum.learning.final.fitting import choose_test_thresholds  # SciPy would slow every hospital's start.
 
-        thresholds, is_earlier = choose_test_thresholds(final.validation), final.training_count is None
+        thresholds = choose_test_thresholds(final.validation)
     else:
         thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(model.job.labels), 1))
-        is_earlier = progress.earlier_best_evaluation is not None
-    parameters = model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
+    parameters = _get_final_parameters(model)
     scores = predict_scores(model.job, parameters, examples, trainer)
     return build_final_values(scores, examples.labels, weights, max_weight, thresholds)
+
+
+def _get_final_parameters(model: GlobalModel) -> FloatArray:
+    progress, final = model.progress, model.progress.final_evaluation
+    if progress.kind == "test" and final is not None:
+        is_earlier = final.training_count is None
+    else:
+        is_earlier = progress.earlier_best_evaluation is not None
+    return model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
+
+
+def _compute_bounded_statistic(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.float64]:
+    def predict(parameters: FloatArray) -> NDArray[np.float64]:
+        return predict_scores(model.job, parameters, examples, trainer)
+
+    if model.progress.kind != "evaluation":
+        return bounded_statistics.build_auc_values(predict(_get_final_parameters(model)), examples.labels)
+    if model.best_parameters is None:
+        return np.zeros(1)
+    vote = compute_vote(predict(model.parameters), predict(model.best_parameters), examples.labels)
+    return np.array([np.sign(vote) * bounded_statistics.VOTE_SIZE])
 
 
 def _sum_module_values(

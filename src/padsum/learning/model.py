@@ -37,6 +37,7 @@ FIXED_FIELDS: Final = (
     "parameter_count",
     "control_variates",
     "tensors",
+    "tensor_roles",
 )
 REPLAY_ONLY_MESSAGE: Final = (
     "an earlier release has started this job; export it, and continue with `padsum job start --initial-model`"
@@ -285,7 +286,6 @@ def create_model(
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
-    statement = replace(statement, has_traced_variances=job.has_flower_client or msgspec.UNSET)
     return _build_first_version(sign_statement(statement, signer), parameters)
 
 

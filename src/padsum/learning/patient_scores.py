@@ -1,7 +1,7 @@
-"""The scores of statistic rounds. With privacy, a row's scores depend on its own patient alone, bit for bit."""
+"""The scores of statistic rounds. Except with an opaque plug-in, a row's scores depend on it alone, bit for bit."""
 
 import logging
-from typing import Final, Protocol, runtime_checkable
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,16 +15,6 @@ FAILURE_SCORE: Final = 0.5
 logger = logging.getLogger(__name__)
 
 
-@runtime_checkable
-class PatientPredictor(Protocol):
-    """padsum's own wrapper of a plug-in, which separates the patients. A failed row has NaN."""
-
-    def predict_patients(self, parameters: FloatArray, examples: Examples) -> NDArray[np.floating]: ...
-
-    def pop_padding(self) -> float:
-        """Return how much longer the calls since the last one would have taken with a record that hangs."""
-
-
 def predict_scores(
     job: JobSpec, parameters: FloatArray, examples: Examples, trainer: Plugin | None
 ) -> NDArray[np.float64]:
@@ -32,10 +22,7 @@ def predict_scores(
 
     A score that the model fails to give is FAILURE_SCORE, since an error would cost the other patients' scores too.
     """
-    if isinstance(trainer, PatientPredictor):
-        scores = trainer.predict_patients(parameters, examples)
-    else:
-        scores = (trainer or BuiltinHead(job)).predict(parameters.copy(), select_inputs(job, examples))
+    scores = (trainer or BuiltinHead(job)).predict(parameters.copy(), select_inputs(job, examples))
     if scores.shape != examples.labels.shape:
         raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
     is_valid = (scores >= 0) & (scores <= 1)

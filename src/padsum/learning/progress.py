@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.failures import FailureEvidence
 from padsum.learning.signed_job import Count, SignedJob
 from padsum.protocol.costs import Amount, JobId, RoundCost, Split
 from padsum.protocol.model import RoundSummary
@@ -98,6 +99,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     best_evaluation: Evaluation | None = None
     highest_evaluation: Evaluation | None = None
     rejected_sums: RejectedSums | None = None
+    plugin_failures: FailureEvidence = FailureEvidence()
     signed_job: SignedJob | None = None
     format_version: int = FORMAT_VERSION
     # An earlier release has stored the model. It can be read and exported, but the job has no further round.

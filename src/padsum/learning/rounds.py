@@ -7,17 +7,18 @@ from typing import Final, TypeAlias
 import numpy as np
 from msgspec.structs import replace
 
-from padsum.learning import encoding, head, optimizers, step_gain
-from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, compute_label_results
+from padsum.learning import bounded_statistics, encoding, head, optimizers, step_gain
+from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, LabelResult, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.optimizers import MAX_MAGNITUDE
+from padsum.learning.plugins import failures
 from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer, iterate_chunks
 from padsum.learning.trainer import FloatArray
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
-from padsum.protocol.weights import PROBE_LIMIT, estimate_weight
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, estimate_weight
 
 Arrays: TypeAlias = Mapping[str, FloatArray]
 RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
@@ -30,6 +31,7 @@ def apply_round(
     base: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
 ) -> RoundResult:
     participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
+    total, signal_total = failures.split_total(base.job, total) if base.kind == "training" else (total, total[:0])
     norm_ratio = encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)
     if norm_ratio > 1 or quantizer.has_wrong_check_symbols(total):
         return _reject_sum(base.skip_round(summary, weight_limit == PROBE_LIMIT), summary, norm_ratio), {}
@@ -37,6 +39,8 @@ def apply_round(
         probed_lists = (*base.probed_lists, summary.participant_ids)[:MAX_PROBED_LIST_COUNT]
         return replace(base.skip_round(summary, is_probe=True), probed_lists=probed_lists), {}
     progress = base.record_round(summary)
+    if len(signal_total):
+        progress = replace(progress, plugin_failures=_add_failure_signal(base, signal_total, summary, quantizer))
     match base.kind:
         case "centering":
             return apply_centering(base, progress, arrays, total, summary, quantizer.step)
@@ -55,6 +59,8 @@ def apply_round(
             is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
             values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
             return progress, {**changed, **apply_training(base, arrays, values, quantizer.step, scale)}
+        case "evaluation" if base.job.bounds_hospital_statistics:
+            return _apply_vote(base, progress, arrays, total, summary, quantizer.step)
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
         case "calibration" | "test":
@@ -125,10 +131,43 @@ def record_evaluation(
     return replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
 
 
+def _add_failure_signal(
+    base: JobProgress, signal_total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
+) -> failures.FailureEvidence:
+    limit, count = encoding.get_weight_limit(summary.encoding), summary.participant_count
+    weight = max(min(math.sqrt(base.round_cost / base.max_round_cost), limit), limit / 2, NEGLIGIBLE_LIMIT)
+    deviation, budget_share = quantizer.get_sum_deviation(count), weight * weight * base.max_round_cost / base.budget
+    estimate = failures.estimate_failed_share(
+        base.job,
+        signal_total,
+        quantizer.step,
+        deviation,
+        count * weight * bounded_statistics.get_split_weight(base.job, "train"),
+    )
+    return base.plugin_failures.add_round(*estimate, budget_share, base.round_count + 1)
+
+
+def _apply_vote(
+    base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
+) -> RoundResult:
+    """The latest version is the best unless it loses by a standard error. After a final round, it must win by one."""
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    margin, error = float(values[0]) / bounded_statistics.VOTE_SIZE, deviation / bounded_statistics.VOTE_SIZE
+    labels = (LabelResult(None, 0.0, 0.0, 0.0),) * len(base.job.labels)
+    counts = summary.round_id, progress.round_count, summary.participant_count
+    latest = Evaluation(*counts, progress.clipped_fraction, labels, margin, error, is_vote_only=True)
+    progress = replace(progress, evaluations=(*progress.evaluations, latest)[-MAX_STORED_EVALUATIONS:])
+    if base.best_evaluation is not None and margin < (error if base.final_evaluation else -error):
+        return progress, {}
+    progress = replace(progress, best_evaluation=latest, highest_evaluation=latest)
+    return progress, {"best_parameters": arrays["parameters"]}
+
+
 def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
     data = values.astype("<f4").tobytes()
     final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation)
+    final_sum = replace(final_sum, is_auc_only=base.job.bounds_hospital_statistics)
     if base.kind == "test" and base.final_evaluation is not None:
         return replace(base.final_evaluation, test=final_sum)
     if best := base.earlier_best_evaluation:

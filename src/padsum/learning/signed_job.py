@@ -20,8 +20,6 @@ class JobStatement(msgspec.Struct, frozen=True):
     parameter_digest: bytes
     # The job's number in `padsum job list`, which a hospital that has missed earlier jobs cannot count.
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
-    # Set if `job.has_flower_client`, except by releases up to 0.3.0, which guessed `TensorLayout.is_variance`.
-    has_traced_variances: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class SignedJob(msgspec.Struct, frozen=True):

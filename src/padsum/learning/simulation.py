@@ -50,6 +50,7 @@ class SavedRound:
     total: IntegerVector
     encoding: bytes
     model: GlobalModel
+    errors: tuple[Exception, ...] = ()  # Of the participants whose computation has failed.
 
 
 def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugins: Sequence[Plugin] = ()) -> list[Contributor]:
@@ -130,6 +131,7 @@ def simulate_rounds(
             contributors[hospital_id].check_job(next_model)  # As a real hospital does with each version.
         suspended_ids.update(suspects.record_outcome(draw, is_rejected))
         if is_rejected or weight_limit != PROBE_LIMIT:
-            yield SavedRound(model, exact_values, total, encoding, next_model)
+            errors = tuple(item.error for item in contributions.values() if item.error)
+            yield SavedRound(model, exact_values, total, encoding, next_model, errors)
         skipped_count = skipped_count + 1 if next_model.round_count == model.round_count else 0
         model = next_model

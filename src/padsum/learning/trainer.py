@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Examples
 from padsum.errors import PadsumError
-from padsum.learning.job import JobSpec, TensorLayout
+from padsum.learning.job import JobSpec, TensorLayout, TensorRoles
 
 __all__ = [
     "MISSING_LABEL",
@@ -24,6 +24,7 @@ __all__ = [
     "ModelDescription",
     "OptionValue",
     "Plugin",
+    "PluginSetupError",
     "PredictionUnsupportedError",
     "Trainer",
     "TrainerContext",
@@ -43,6 +44,10 @@ class TrainerError(PadsumError):
     """A trainer failed to load, raised, exceeded its timeout or returned an invalid result."""
 
 
+class PluginSetupError(TrainerError):
+    """A plug-in or a module that it imports is not installed. No record can cause that, so a hospital reports it."""
+
+
 class PredictionUnsupportedError(TrainerError):
     """The trainer can train but produces no scores, so the hospital has nothing to add to an evaluation."""
 
@@ -60,6 +65,7 @@ class TrainerContext:
     hospital_id: int | None = None
     tensors: tuple[TensorLayout, ...] = ()  # Those of the job, once it has started.
     parameter_count: int | None = None  # That of the job, at a hospital.
+    tensor_roles: TensorRoles = field(default_factory=TensorRoles)
 
 
 @runtime_checkable
@@ -115,6 +121,9 @@ class GradientTrainer(Protocol):
     ) -> FloatArray:
         """Return the weighted sum of the rows' negative gradients, clipped to `clip.clip_norm` and divided by it."""
 
+    def get_failed_weight(self) -> float:
+        """Return the weight of the rows that the last `sum_gradients` has skipped, since the model fails on them."""
+
     def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.floating]: ...
 
     def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray: ...
@@ -129,7 +138,9 @@ Plugin: TypeAlias = Trainer | GradientTrainer
 def create_context(job: JobSpec, hospital_id: int | None = None) -> TrainerContext:
     """With `hospital_id`, `job` must have started, so that its `parameter_count` is that of its plug-in."""
     parameter_count = None if hospital_id is None else job.parameter_count
-    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id, job.tensors, parameter_count)
+    return TrainerContext(
+        job.feature_count, job.labels, job.trainer_options, hospital_id, job.tensors, parameter_count, job.tensor_roles
+    )
 
 
 def describe_plugin(plugin: Plugin) -> ModelDescription:

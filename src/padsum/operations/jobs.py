@@ -12,7 +12,7 @@ from padsum.coordinator.requests import JobStateError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
-from padsum.learning.job import JobSpec, remove_fingerprint, set_default_label_policy
+from padsum.learning.job import JobSpec, TensorRoles, remove_fingerprint, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
@@ -151,6 +151,8 @@ def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[J
     """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
     weights, parameters = None if weights_path is None else load_weights(weights_path), None
     job = replace(job, tensors=() if weights is None or job.has_flower_client else weights.job.tensors)
+    if weights is not None and job.has_flower_client and job.tensor_roles == TensorRoles():
+        job = replace(job, tensor_roles=weights.job.tensor_roles)
     if job.has_plugin:
         with open_plugin(job, job.trainer) as plugin:
             job, parameters = prepare_job(job, plugin)

@@ -80,17 +80,22 @@ def test_close_interrupts_a_call(tmp_path):
         trainer.get_initial_parameters()
 
 
-def test_hung_trainer_and_its_children_end_with_a_killed_parent(tmp_path):
+def test_hung_trainer_and_its_children_and_temporary_files_end_with_a_killed_parent(tmp_path, monkeypatch):
+    (temporary_directory := tmp_path / "temporary").mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
     (tmp_path / "0").write_text("hang")
     script = f"""
 import numpy as np
+from padsum.learning.job import TensorRoles
 from padsum.learning.plugins.isolation import Examples, IsolatedTrainer, TrainerContext
 IsolatedTrainer({IMPORT_PATH!r}, {create_context(tmp_path)!r}, 600).train(np.zeros(3), Examples([], []), 0)
 """
     with subprocess.Popen([sys.executable, "-c", script]) as parent:
         wait_until((tmp_path / "0.pids").exists, "the trainer hung")
+        assert any(temporary_directory.iterdir())
         parent.kill()
     wait_for_trainer_exit(tmp_path)
+    wait_until(lambda: not any(temporary_directory.iterdir()), "the temporary directory is deleted")
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,6 @@ from padsum.datasets.writer import save_dataset
 from padsum.learning.contributor import create_contributor
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
-from padsum.learning.plugins.separation import SeparatedTrainer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import TrainerContext, TrainerError
 from padsum.masking.policy import create_policy
@@ -61,17 +60,7 @@ def test_plugin_needs_no_temporary_directory(tmp_path, compute_update, monkeypat
     assert compute_update() == [1]
 
 
-def test_prediction_process_runs_the_code_that_training_has_loaded(tmp_path, capfd):
-    source = PLUGIN_SOURCE.replace("raise NotImplementedError", "return np.full((len(features), 1), 0.25)")
-    (path := tmp_path / "changing.py").write_text(source)
-    with closing(SeparatedTrainer(f"{path}:Trainer", TrainerContext(2, ("mass",)), 60)) as trainer:
-        trainer.load_plugin()
-        path.write_text(source.replace("0.25", "0.75"))
-        assert trainer.predict(np.zeros(1, np.float32), np.zeros((1, 2), np.float32)).item() == 0.25
-    assert "changing.py has changed" in capfd.readouterr().err
-
-
-def test_restarted_process_keeps_a_module_that_a_method_has_imported(tmp_path):
+def test_restarted_process_keeps_a_module_that_a_method_has_imported(tmp_path, capfd):
     (path := tmp_path / "changing.py").write_text(PLUGIN_SOURCE.replace("np.zeros(1)", "__import__('initial').VALUES"))
     (tmp_path / "initial.py").write_text("VALUES = [1]")
     with closing(IsolatedTrainer(f"{path}:Trainer", TrainerContext(2, ("mass",)), 60)) as trainer:
@@ -80,3 +69,4 @@ def test_restarted_process_keeps_a_module_that_a_method_has_imported(tmp_path):
         with pytest.raises(TrainerError, match="NotImplementedError"):
             trainer.predict(np.zeros(1), np.zeros((1, 2)))
         assert trainer.get_initial_parameters().tolist() == [1]
+    assert "initial.py has changed" in capfd.readouterr().err

@@ -32,6 +32,6 @@ def test_patient_of_two_splits_spends_at_most_the_reported_cost(evaluation_inter
         sensitivity = quantize.call_args.args[3] * (2 if model.progress.kind == "training" else 1)
         costs[model.progress.split] += (sensitivity / get_noise_deviation(model.progress)) ** 2
         model = save_round(model, model.round_count + 1)
-    patient_cost = costs["train"] + max(costs["validation"], costs["test"])
+    patient_cost = sum(costs.values())  # Through a fitted scaler, one patient changes the scores of every split.
     reported_costs = model.spent_cost, contributor.ledger.get_lifetime_cost(), model.progress.budget
     assert 0.7 * max(reported_costs) < patient_cost <= min(reported_costs)

@@ -11,12 +11,12 @@ from padsum.scheduling.settings import RoundSettings
 from tests.support.learning import NO_PRIVACY, build_contributor, build_job
 
 
-def observe_readiness(contributor, model, duration_s, padding_s=None):
+def observe_readiness(contributor, model, duration_s, fixed_duration_s=None):
     """Return the first millisecond at which the update is ready, and the reported duration."""
     updates = Updates(contributor, max_staleness_s=600)
-    updates.handle_model(model, False, 0)
+    updates.handle_model(model, False)
     contribution = contributor.compute(updates.start_computation(model, 0, 0.0).model)
-    contribution.padding_s = padding_s
+    contribution.fixed_duration_s = fixed_duration_s
     updates.handle_contribution(contribution, duration_s)
     for time_ms in range(math.ceil(duration_s * 1000), 100_000):
         updates.release_contribution(time_ms / 1000 + 1e-9)
@@ -27,11 +27,11 @@ def observe_readiness(contributor, model, duration_s, padding_s=None):
 
 
 @pytest.mark.parametrize(
-    ("duration_s", "padding_s", "expected_s"),
-    [(0.001, None, 0.1), (0.07, None, 0.1), (0.26, None, 0.4), (0.28, None, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
+    ("duration_s", "fixed_duration_s", "expected_s"),
+    [(0.001, None, 0.1), (0.07, None, 0.1), (0.26, None, 0.4), (0.28, None, 0.4), (0.1, 3.2, 3.2), (2.1, 3.2, 3.2)],
 )
-def test_readiness_and_reported_duration_lie_on_the_grid(duration_s, padding_s, expected_s):
-    observed = observe_readiness(build_contributor(), create_model(build_job()), duration_s, padding_s)
+def test_readiness_and_reported_duration_lie_on_the_grid(duration_s, fixed_duration_s, expected_s):
+    observed = observe_readiness(build_contributor(), create_model(build_job()), duration_s, fixed_duration_s)
     assert observed == (round(1000 * expected_s), expected_s)
 
 
@@ -46,10 +46,6 @@ def test_paced_federation_hides_the_size_of_every_hospital():
         .min_training_s
         is None
     )
-
-
-def test_duration_that_is_padded_to_a_time_limit_is_not_delayed_again():
-    assert ReadinessSchedule().choose_duration("training", 0.38, is_fixed=True) == 0.4
 
 
 def test_job_without_privacy_is_not_delayed():

@@ -5,7 +5,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from padsum.learning.plugins.separation import PrivateModuleTrainer
+from padsum.learning.plugins.hosting import PrivateModuleTrainer
 from padsum.learning.trainer import ClipSettings, TrainerContext
 
 pytest.importorskip("torch")

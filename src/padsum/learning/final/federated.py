@@ -29,6 +29,9 @@ def compute_federated_metrics(final: FinalEvaluation, prevalences: Sequence[floa
     """Return None for a label whose AUC is mostly noise. `final` must have a test sum."""
     if final.test is None:
         raise ValueError("final.test is None")
+    if final.test.is_auc_only:
+        aucs = zip(final.test.estimate_aucs(), prevalences, strict=True)
+        return [_build_auc_metrics(Estimate(*auc), prevalence) if auc else None for auc, prevalence in aucs]
     if final.test.is_balanced:
         thresholds = list(fitting.choose_test_thresholds(final.validation))
     else:
@@ -38,6 +41,12 @@ def compute_federated_metrics(final: FinalEvaluation, prevalences: Sequence[floa
         _analyze_curves(curves, edges, calibration, prevalence) if curves else None
         for curves, edges, calibration, prevalence in items
     ]
+
+
+def _build_auc_metrics(auc: Estimate, prevalence: float) -> LabelMetrics:
+    estimates: dict[str, Estimate | None] = dict.fromkeys(("auprc", "mean_probability", "brier"))
+    estimates |= {"auc": auc, "prevalence": Estimate(prevalence, prevalence, prevalence)}
+    return LabelMetrics(estimates, {}, [], [], 0.0, 0.0, prevalence)
 
 
 def _estimate_auc(curves: NoisyCurves, auc: float) -> Estimate:

@@ -62,6 +62,8 @@ class _NormalClasses:
 
 
 def decode_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:
+    if final_sum.is_auc_only:
+        return [None] * int(final_sum.label_count)
     return decode_balanced_curves(final_sum) if final_sum.is_balanced else unbalanced.decode_curves(final_sum)
 
 

@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.learning import bounded_statistics
+
 THRESHOLD_COUNT: Final = 61
 COLUMN_WEIGHTS: Final = np.sqrt([0.2, 0.25, 0.05] + [0.25 / THRESHOLD_COUNT] * (2 * THRESHOLD_COUNT))
 ROW_LENGTH: Final = len(COLUMN_WEIGHTS)
@@ -23,6 +25,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     """The summed vectors as little-endian float32, and the standard deviation of the noise in each value.
 
     A sum of model format 2 is not `is_balanced`, and has the rows of `unbalanced`.
+    With `is_auc_only`, it has those of `bounded_statistics`.
     """
 
     round_id: int
@@ -30,10 +33,17 @@ class FinalSum(msgspec.Struct, frozen=True):
     values: bytes
     deviation: float
     is_balanced: bool = True
+    is_auc_only: bool = False
 
     @property
     def label_count(self) -> float:
+        if self.is_auc_only:
+            return len(self.values) / 4 / bounded_statistics.ROW_LENGTH
         return len(self.values) / 4 / (ROW_LENGTH if self.is_balanced else _FORMAT2_ROW_LENGTH)
+
+    def estimate_aucs(self) -> list[tuple[float, float, float] | None]:
+        """Return each label's AUC and the limits of its interval, for a sum with `is_auc_only`."""
+        return bounded_statistics.estimate_aucs(np.frombuffer(self.values, "<f4"), self.deviation)
 
     def decode_rows(self, column_weights: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the rows and each column's noise deviation, both in weighted patients."""

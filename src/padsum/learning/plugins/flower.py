@@ -1,151 +1,175 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
-import gc
 import inspect
-import logging
-from collections.abc import Callable
-from contextlib import suppress
-from functools import cache, partial
+import io
+from collections.abc import Callable, Sequence
+from functools import cache
 from itertools import zip_longest
 from typing import Any, Final
 
+import msgspec
 import numpy as np
-from flwr.app import Context, RecordDict
-from flwr.client import NumPyClient
-from flwr.clientapp import ClientApp
+from flwr.client import ClientApp, NumPyClient
+from flwr.common import Context, RecordDict
+from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
+from flwr.proto.recorddict_pb2 import RecordDict as RecordDictMessage
 from numpy.typing import NDArray
 
 from padsum.learning.job import TensorLayout
-from padsum.learning.plugins.variances import find_named_variances, trace_variances
+from padsum.learning.plugins.forking import seed_global_generators
+from padsum.learning.plugins.roles import build_layouts, get_tensor_name
 from padsum.learning.trainer import (
     Examples,
     FloatArray,
     ModelDescription,
+    PluginSetupError,
     PredictionUnsupportedError,
     TrainerContext,
     TrainerError,
 )
 
 INITIAL_PARAMETERS_OPTION: Final = "initial-parameters"
+# Under Flower, the server's code chooses the key. Its documentation uses these.
+ROUND_NUMBER_KEYS: Final = ("server_round", "server-round", "current_round")
 
-logger = logging.getLogger(__name__)
+Arrays = list[NDArray[Any]]
+
+
+class _State(msgspec.Struct, frozen=True):
+    """`records` is `context.state` in Flower's wire format, and `local_arrays` an .npz file with indices as names."""
+
+    records: bytes = b""
+    local_arrays: bytes = b""
+
+
+class _ArrayLayout:
+    """Converts between flat parameters and a client's arrays. An array that `layouts` omits is local to its site."""
+
+    def __init__(self, templates: Arrays, layouts: Sequence[TensorLayout]) -> None:
+        self.templates = templates
+        indices = {get_tensor_name(index): index for index in range(len(templates))}
+        self.layouts = {indices[layout.name]: layout for layout in layouts}
+
+    def flatten_arrays(self, arrays: Arrays) -> FloatArray:
+        shapes, expected_shapes = ([np.shape(array) for array in group] for group in (arrays, self.templates))
+        if shapes != expected_shapes:
+            raise TrainerError(f"fit returned arrays with shapes {shapes}; expected {expected_shapes}")
+        return np.concatenate([np.ravel(arrays[index]) for index in self.layouts], dtype=np.float32)
+
+    def serialize_local_arrays(self, arrays: Arrays) -> bytes:
+        items: dict[str, Any] = {str(index): array for index, array in enumerate(arrays) if index not in self.layouts}
+        np.savez(file := io.BytesIO(), **items)
+        return file.getvalue()
+
+    def restore_arrays(self, parameters: FloatArray, local_arrays: bytes) -> Arrays:
+        sizes = [layout.size for layout in self.layouts.values()]
+        if len(parameters) != sum(sizes):
+            raise TrainerError(f"the job has {len(parameters)} parameters, but the Flower client has {sum(sizes)}")
+        stored = np.load(io.BytesIO(local_arrays)) if local_arrays else {}
+        arrays = [np.array(stored.get(str(index), template)) for index, template in enumerate(self.templates)]
+        for (index, layout), part in zip(self.layouts.items(), np.split(parameters, np.cumsum(sizes)), strict=False):
+            dtype = arrays[index].dtype if arrays[index].dtype.kind == "f" else np.float64
+            # Noise and server momentum can make a variance negative. Clipping to 0 would leave a division by nearly 0.
+            arrays[index] = (np.abs(part) if layout.is_variance else part).reshape(layout.shape).astype(dtype)
+        return arrays
 
 
 class FlowerTrainer:
-    """Flattens the client's floating-point arrays. Integer arrays, such as batch counters, stay local.
+    """A `worker.StatefulAdapter`. No client exists before a call, so a worker that forks its calls never creates one.
 
     The client reads its own data. The example count and the metrics that `fit` returns are discarded, because nothing
     about one hospital may leave it unmasked. Flower has no call that returns scores, so evaluation and prediction
     need a subclass with the additional method `predict(arrays, features)`.
     """
 
-    def __init__(self, get_client: Callable[[], Any], context: TrainerContext) -> None:
-        self._get_client = get_client
-        self._client = _unwrap_client(get_client())
-        self._has_replaced_client = False
-        self._config: dict[str, bool | bytes | float | int | str] = dict(context.options)
-        names, arrays = _get_initial_arrays(self._client, context)
-        self._templates = [np.array(array) for array in arrays]
-        if not any(map(_is_trained, self._templates)):
-            raise TrainerError(
-                "the Flower client has no floating-point parameters; define get_parameters, or set "
-                f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name), "
-                "in which each variance's name ends in running_var or moving_variance"
-            )
-        self._variance_indices = self._find_variance_indices(names, context)
-        self._initial_parameters = self._flatten_arrays(self._templates)
-        own, expected = (
-            [(item.name, item.shape) for item in layouts]
-            for layouts in (self.describe_model().tensors, context.tensors)
-        )
-        if expected and own != expected:
-            own_layout, job_layout = next(pair for pair in zip_longest(own, expected) if pair[0] != pair[1])
-            raise TrainerError(f"the Flower client has the array {own_layout} where job.tensors has {job_layout}")
+    def __init__(
+        self, create_client: Callable[[RecordDict], Any], context: TrainerContext, needs_process_per_call: bool
+    ) -> None:
+        self.state = b""
+        self.needs_process_per_call = needs_process_per_call
+        self.is_forked = False
+        self._create_client = create_client
+        self._context = context
+        self._round_number = 1
+        self._layout: _ArrayLayout | None = None
+
+    def start_round(self, round_number: int) -> None:
+        self._round_number = round_number
 
     def describe_model(self) -> ModelDescription:
-        layouts = (
-            TensorLayout(f"arrays.{index}", template.shape, is_variance=index in self._variance_indices)
-            for index, template in enumerate(self._templates)
-            if _is_trained(template)
-        )
-        return ModelDescription(tuple(layouts))
+        """Return the tensors of a new job. Raise TrainerError if an array needs a declared role."""
+        names, arrays = _get_initial_arrays(self._open_client()[0], self._context)
+        if not (layouts := build_layouts(names, arrays, self._context.tensor_roles)):
+            raise TrainerError(
+                "the Flower client has no trained parameters; define get_parameters, or set "
+                f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name)"
+            )
+        return ModelDescription(layouts)
 
     def get_initial_parameters(self) -> FloatArray:
-        return self._initial_parameters
+        context = self._context
+        names, arrays = _get_initial_arrays(self._open_client()[0], context)
+        return _ArrayLayout(arrays, build_layouts(names, arrays, context.tensor_roles)).flatten_arrays(arrays)
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        self._replace_client()
-        arrays, _, _ = self._client.fit(self._restore_arrays(parameters), dict(self._config))
-        flat_parameters = self._flatten_arrays(arrays)
-        self._templates = [
-            template if _is_trained(template) else np.array(array)
-            for template, array in zip(self._templates, arrays, strict=True)
-        ]
-        return flat_parameters
+        client, records, local_arrays = self._open_client()
+        layout = self._load_layout(client)
+        config: dict[str, Any] = {**dict.fromkeys(ROUND_NUMBER_KEYS, self._round_number), **self._context.options}
+        if self.is_forked:
+            # After `client_fn`, whose random split of the records must be the same in every round.
+            seed_global_generators(seed)
+        arrays, _, _ = client.fit(layout.restore_arrays(parameters, local_arrays), config)
+        result = layout.flatten_arrays(arrays)
+        if np.isfinite(result).all():  # Otherwise the state may hold an optimizer's NaN, and spoil all later calls.
+            state = _State(recorddict_to_proto(records).SerializeToString(), layout.serialize_local_arrays(arrays))
+            self.state = msgspec.msgpack.encode(state)
+        return result
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
-        if (predict := getattr(self._client, "predict", None)) is None:
+        client, _, local_arrays = self._open_client()
+        if (predict := getattr(client, "predict", None)) is None:
             raise PredictionUnsupportedError("the Flower client has no predict(arrays, features)")
-        scores = np.asarray(predict(self._restore_arrays(parameters), features), np.float32)
+        arrays = self._load_layout(client).restore_arrays(parameters, local_arrays)
+        scores = np.asarray(predict(arrays, features), np.float32)
         return scores[:, None] if scores.ndim == 1 else scores
 
-    def _replace_client(self) -> None:
-        """Keep the first client until `client_fn` has succeeded twice, since it may run only once per process."""
-        if self._has_replaced_client:
-            vars(self).pop("_client", None)
-            gc.collect()  # A client in a reference cycle would keep its data and GPU memory for many rounds.
-        try:
-            client = _unwrap_client(self._get_client())
-        except Exception as error:
-            if self._has_replaced_client:
-                raise
-            logger.warning("client_fn cannot be repeated in this process, so its first client is reused: %s", error)
-        else:
-            self._has_replaced_client = client is not vars(self).get("_client")
-            self._client = client
+    def _open_client(self) -> tuple[NumPyClient, RecordDict, bytes]:
+        """Return the client, its `context.state` and `_State.local_arrays`."""
+        state = msgspec.msgpack.decode(self.state, type=_State) if self.state else _State()
+        records = recorddict_from_proto(RecordDictMessage.FromString(state.records))
+        return _unwrap_client(self._create_client(records)), records, state.local_arrays
 
-    def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
-        """Without `context.tensors`, this searches, and may leave a sentinel in copies of the client's state."""
-        if context.tensors:
-            marked_names = {layout.name for layout in context.tensors if layout.is_variance}
-            return {index for index in range(len(self._templates)) if f"arrays.{index}" in marked_names}
-        indices, shapes = find_named_variances(names), [template.shape for template in self._templates]
-        with suppress(Exception):  # With initial parameters from a file, `get_parameters` may fail before `fit`.
-            indices |= trace_variances(lambda: _get_client_arrays(self._client, context, shapes), self._templates)
-        return indices
-
-    def _flatten_arrays(self, arrays: list[NDArray[Any]]) -> FloatArray:
-        shapes, expected_shapes = ([np.shape(array) for array in group] for group in (arrays, self._templates))
-        if shapes != expected_shapes:
-            raise TrainerError(f"fit returned arrays with shapes {shapes}; expected {expected_shapes}")
-        pairs = zip(arrays, self._templates, strict=True)
-        return np.concatenate([np.ravel(array) for array, template in pairs if _is_trained(template)], dtype=np.float32)
-
-    def _restore_arrays(self, parameters: FloatArray) -> list[NDArray[Any]]:
-        if len(parameters) != len(self._initial_parameters):
-            raise TrainerError(
-                f"the job has {len(parameters)} parameters, but the Flower client has {len(self._initial_parameters)}"
-            )
-        arrays, offset = [], 0
-        for template in self._templates:
-            if _is_trained(template):
-                arrays.append(
-                    parameters[offset : offset + template.size].reshape(template.shape).astype(template.dtype)
-                )
-                offset += template.size
-            else:
-                arrays.append(template.copy())
-        for index in self._variance_indices:
-            # Noise and server momentum can make a variance negative. Clipping to 0 would leave a division by nearly 0.
-            arrays[index] = np.abs(arrays[index])
-        return arrays
+    def _load_layout(self, client: NumPyClient) -> _ArrayLayout:
+        """Return the layout of `job.tensors`. A model file of release 0.1.0 has none, and all floating-point arrays."""
+        if self._layout is None:
+            context = self._context
+            templates, names = _get_initial_arrays(client, context)[1], {item.name for item in context.tensors}
+            own_layouts = [
+                TensorLayout(name, array.shape)
+                for index, array in enumerate(templates)
+                if (name := get_tensor_name(index)) in names
+                or (array.dtype.kind == "f" and index not in context.tensor_roles.local)
+            ]
+            layouts = context.tensors or own_layouts
+            shapes = ([(item.name, item.shape) for item in group] for group in (own_layouts, layouts))
+            for own, expected in zip_longest(*shapes):
+                if own != expected:
+                    raise TrainerError(f"the Flower client has the array {own} where job.tensors has {expected}")
+            self._layout = _ArrayLayout(templates, layouts)
+        return self._layout
 
 
 def create_flower_trainer(target: Any, context: TrainerContext) -> FlowerTrainer:
-    """Wrap a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client object."""
+    """Wrap a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client object.
+
+    As under Flower, a `client_fn` creates a client for each call. The others have no `context.state`, and are reused.
+    """
     if isinstance(target, ClientApp):
-        raise TrainerError("the import path names a ClientApp; name its client_fn instead")
-    return FlowerTrainer(_bind_client_function(target, context) if callable(target) else lambda: target, context)
+        raise PluginSetupError("the import path names a ClientApp; name its client_fn instead")
+    if callable(target) and (create_client := _bind_client_function(target, context)):
+        return FlowerTrainer(create_client, context, needs_process_per_call=True)
+    get_client: Callable[[], Any] = cache(target) if callable(target) else lambda: target
+    return FlowerTrainer(lambda _: get_client(), context, needs_process_per_call=False)
 
 
 def _unwrap_client(client: Any) -> NumPyClient:
@@ -155,27 +179,30 @@ def _unwrap_client(client: Any) -> NumPyClient:
     return client
 
 
-def _bind_client_function(function: Any, context: TrainerContext) -> Callable[[], Any]:
-    """As under Flower, a `client_fn` creates a client for each `fit`, with one Context. Any other client is reused."""
-    parameters = inspect.signature(function).parameters.values()
-    required = [item for item in parameters if item.default is item.empty and item.kind < item.VAR_POSITIONAL]
-    if not required:
-        return cache(function)
-    partition_id = context.hospital_id or 0
-    if required[0].name in ("cid", "client_id") or required[0].annotation in (str, "str"):
-        return partial(function, str(partition_id))
+def _bind_client_function(function: Any, context: TrainerContext) -> Callable[[RecordDict], Any] | None:
+    """Return a function of `context.state`, or None if `function` takes neither a partition nor a Context."""
+    parameters = [item for item in inspect.signature(function).parameters.values() if item.kind <= item.VAR_POSITIONAL]
+    if not parameters:
+        return None
+    first, partition_id = parameters[0], context.hospital_id or 0
+    # Flower passes the only argument of a function, even if it has a default. Other optional arguments are settings.
+    is_required = first.default is first.empty and first.kind != first.VAR_POSITIONAL
+    is_only_argument = len(parameters) == 1 and not inspect.isclass(function)
+    if not (is_required or is_only_argument or first.name in ("cid", "client_id", "context")):
+        return None
+    if first.name in ("cid", "client_id") or first.annotation in (str, "str"):
+        return lambda _: function(str(partition_id))
     # `padsum job start` puts num-partitions into the options. A guess at a hospital would make partitions overlap.
     defaults = {"num-partitions": 1} if context.hospital_id is None else {}
     node_config = {**defaults, **context.options, "partition-id": partition_id}
     run_config = dict(context.options)
-    return partial(
-        function,
-        Context(run_id=0, node_id=partition_id, node_config=node_config, state=RecordDict(), run_config=run_config),
+    return lambda state: function(
+        Context(run_id=0, node_id=partition_id, node_config=node_config, state=state, run_config=run_config)
     )
 
 
-def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[list[str], list[NDArray[Any]]]:
-    """Return the names, which only a file has, and the arrays.
+def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[list[str], Arrays]:
+    """Return the names, which the result of `get_parameters` lacks, and copies of the arrays.
 
     Under Flower, `get_parameters` is optional, because the server's strategy can supply the initial parameters.
     """
@@ -185,17 +212,10 @@ def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[l
                 return list(archive), list(archive.values())
         except (OSError, EOFError, TypeError, ValueError) as error:
             raise TrainerError(f"{INITIAL_PARAMETERS_OPTION}={path!r} is not a readable .npz file") from error
-    return [], _get_client_arrays(client, context)
-
-
-def _get_client_arrays(
-    client: NumPyClient, context: TrainerContext, shapes: list[tuple[int, ...]] | None = None
-) -> list[NDArray[Any]]:
-    """Without `get_parameters`, read the client's only model, or the first one whose arrays have `shapes`."""
     if arrays := _call_get_parameters(client, dict(context.options)):
-        return arrays
-    models = [arrays for attribute in vars(client).values() if (arrays := _get_model_arrays(attribute))]
-    return next((arrays for arrays in models if len(models) == 1 or list(map(np.shape, arrays)) == shapes), [])
+        return [], list(map(np.array, arrays))
+    models = [item for item in map(_get_model_arrays, vars(client).values()) if item[1]]
+    return models[0] if len(models) == 1 else ([], [])
 
 
 def _call_get_parameters(client: NumPyClient, config: dict[str, Any]) -> list[NDArray[Any]]:
@@ -207,12 +227,11 @@ def _call_get_parameters(client: NumPyClient, config: dict[str, Any]) -> list[ND
     return client.get_parameters(config)
 
 
-def _get_model_arrays(model: Any) -> list[NDArray[Any]]:
+def _get_model_arrays(model: Any) -> tuple[list[str], Arrays]:
     """Return the arrays of a PyTorch or Keras model in the order of Flower's templates, or none for another object."""
     if hasattr(model, "state_dict") and hasattr(model, "parameters") and list(model.parameters()):
-        return [tensor.detach().cpu().numpy() for tensor in model.state_dict().values()]
-    return list(model.get_weights()) if hasattr(model, "get_weights") else []
-
-
-def _is_trained(array: NDArray[Any]) -> bool:
-    return array.dtype.kind == "f"
+        state = model.state_dict()
+        return list(state), [tensor.detach().cpu().numpy().copy() for tensor in state.values()]
+    if hasattr(model, "get_weights"):
+        return [variable.name for variable in getattr(model, "weights", ())], list(model.get_weights())
+    return [], []

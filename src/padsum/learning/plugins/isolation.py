@@ -1,11 +1,13 @@
 """A plug-in trainer in a child process, so that a hang, crash or invalid result costs only one call."""
 
 import contextlib
+import math
 import os
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 from typing import Any, Final
 
@@ -17,9 +19,9 @@ from numpy.typing import NDArray
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
+    FailedWeightRequest,
     Failure,
     FeatureSumRequest,
-    ForkedPredictRequest,
     GradientSumRequest,
     ImportedSources,
     InitialParametersRequest,
@@ -27,13 +29,11 @@ from padsum.learning.plugins.messages import (
     LoadRequest,
     LogitsRequest,
     OnnxRequest,
-    PatientTimeoutRequest,
+    PluginState,
     PredictRequest,
     Progress,
-    RandomArray,
     Reply,
     Request,
-    TrainingTimeRequest,
     TrainRequest,
     copy_array,
     pinned_descriptors,
@@ -47,6 +47,7 @@ from padsum.learning.trainer import (
     FloatArray,
     Inputs,
     ModelDescription,
+    PluginSetupError,
     PredictionUnsupportedError,
     TrainerContext,
     TrainerError,
@@ -58,12 +59,33 @@ MIN_LOAD_TIMEOUT_S: Final = 120.0
 _MALLOC_ENVIRONMENT: Final = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**28)}
 _WORKER_MODULE: Final = "padsum.learning.plugins.worker"
 _REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
+_ERROR_TYPES: Final = {
+    "call": TrainerError,
+    "setup": PluginSetupError,
+    "prediction unsupported": PredictionUnsupportedError,
+}
+
+
+class _TemporaryDirectory:
+    """A worker's TMPDIR. A shell deletes it when its standard input closes, so also if this process crashes."""
+
+    def __init__(self) -> None:
+        self.path = tempfile.mkdtemp(prefix="padsum-")
+        command = ["/bin/sh", "-c", 'read -r _; rm -rf -- "$0"', self.path]
+        self._cleaner = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=2, start_new_session=True)
+
+    def close(self) -> None:
+        self._cleaner.communicate(b"\n")
 
 
 class _TrainerProcess:
     """A worker in its own process group. The group is killed when `_parent_pipe` closes, also by a crash."""
 
     def __init__(self) -> None:
+        self.needs_replacement = False
+        self._cleanup, environment = contextlib.ExitStack(), _MALLOC_ENVIRONMENT | os.environ
+        with contextlib.suppress(FileNotFoundError):  # No temporary directory is usable, and a plug-in may need none.
+            environment["TMPDIR"] = self._cleanup.enter_context(contextlib.closing(_TemporaryDirectory())).path
         self.connection, child_connection = socket.socketpair()
         child_pipe, parent_pipe = os.pipe()
         self._parent_pipe = os.fdopen(parent_pipe, "wb")
@@ -73,7 +95,7 @@ class _TrainerProcess:
                 [sys.executable, "-u", "-m", _WORKER_MODULE, *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # What a trainer prints must not mix with the results on standard output.
-                env=_MALLOC_ENVIRONMENT | os.environ,
+                env=environment,
                 pass_fds=(*descriptors, *pinned_descriptors.values()),
                 start_new_session=True,
             )
@@ -91,7 +113,8 @@ class _TrainerProcess:
             os.killpg(self._process.pid, signal.SIGKILL)
         self._parent_pipe.close()
         self.connection.close()
-        return self._process.wait()
+        with self._cleanup:
+            return self._process.wait()
 
 
 class InvalidValuesError(TrainerError):
@@ -103,7 +126,9 @@ class IsolatedTrainer:
 
     A module has `timeout_s` for each batch. The process starts at the first call. Any failure ends it, because its
     state (optimizer moments, for example) may be corrupt; the next call starts a new one. `close` may be called from
-    another thread to interrupt a call. `sources` collects the imported source files, which every later process reuses.
+    another thread to interrupt a call. Later processes get the imported source files and the last PluginState.
+    Without `checks_scores`, `predict` returns any values. `reveals_errors` adds an exception's text, which may quote
+    records, to the TrainerError.
     """
 
     def __init__(
@@ -112,11 +137,15 @@ class IsolatedTrainer:
         context: TrainerContext,
         timeout_s: float,
         search_paths: tuple[str, ...] = (),
-        sources: dict[bytes, bytes] | None = None,
+        *,
+        checks_scores: bool = True,
+        reveals_errors: bool = False,
     ) -> None:
         if getattr(getattr(sys.modules["__main__"], "__spec__", None), "name", "") == _WORKER_MODULE:
             raise TrainerError('its import starts a plug-in; put that call under `if __name__ == "__main__":`')
-        self._load_request = LoadRequest(import_path, context, search_paths, sources={} if sources is None else sources)
+        self._load_request = LoadRequest(import_path, context, search_paths, reveals_errors=reveals_errors)
+        self._checks_scores = checks_scores
+        self._round_number = 1
         self._timeout_s = timeout_s
         self._process: _TrainerProcess | None = None
         self._call_lock = threading.Lock()
@@ -124,49 +153,24 @@ class IsolatedTrainer:
         self._is_closed = False
 
     def load_plugin(self) -> None:
-        """Start the process now. It has seen no examples yet, so a failure here reveals nothing about them."""
         self._call_method("loading", None, None)
 
-    def reload_plugin(self) -> None:
-        """Import the plug-in and call its factory again in the running process, whose libraries stay loaded."""
-        self._call_method("loading", self._load_request, (0,), max(self._timeout_s, MIN_LOAD_TIMEOUT_S))
+    def start_round(self, round_number: int) -> None:
+        """`round_number` counts the job's training rounds from 1."""
+        self._round_number = round_number
 
     def get_initial_parameters(self) -> FloatArray:
         return self._call_method("get_initial_parameters", InitialParametersRequest(), None)
 
-    def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        return self._call_method("train", _build_train_request(parameters, examples, seed), parameters.shape)
+    def train(self, parameters: FloatArray, examples: Examples, seed: int, timeout_s: float = math.inf) -> FloatArray:
+        features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
+        request = TrainRequest(copy_array(parameters), features, labels, seed, self._round_number)
+        return self._call_method("train", request, parameters.shape, timeout_s)
 
-    def train_on_rows(self, parameters: FloatArray, examples: Examples, rows: NDArray[np.intp]) -> None:
-        request = replace(_build_train_request(parameters, examples, 0), rows=copy_array(rows, "int32"))
-        self._call_method("train", request, parameters.shape)
-
-    def train_on_random(self, parameters: FloatArray, examples: Examples) -> None:
-        """Call `train` with random records in the shape of `examples`."""
-        self._call_method("train", _build_random_request(parameters, examples), parameters.shape)
-
-    def time_training(self, parameters: FloatArray, examples: Examples, random_timeout_s: float) -> list[float]:
-        """Return the result of `forking.time_training`. The process itself sees no record."""
-        real, random = _build_train_request(parameters, examples, 0), _build_random_request(parameters, examples)
-        request = TrainingTimeRequest(real, random, _copy_patients(examples), random_timeout_s, self._timeout_s)
-        return list(map(float, self._call_method("train", request, (2,), random_timeout_s + 3 * self._timeout_s)))
-
-    def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = False) -> NDArray[np.floating]:
-        """With `allows_failures`, the scores are not checked."""
+    def predict(self, parameters: FloatArray, features: Inputs, timeout_s: float = math.inf) -> NDArray[np.floating]:
         request = PredictRequest(copy_array(parameters), reference_array(features))
         shape = len(features), len(self._load_request.context.label_names)
-        return self._call_method("predict", request, shape, checks_values=not allows_failures)
-
-    def predict_forked(self, parameters: FloatArray, examples: Examples) -> tuple[NDArray[np.floating], float]:
-        """Return unchecked scores from one process per patient, and how much longer one more hang would have taken."""
-        values, row_count = copy_array(parameters), len(examples)
-        timeout_s = float(self._call_method("predict", PatientTimeoutRequest(values), (1,))[0])
-        features, label_count = reference_array(examples.features), len(self._load_request.context.label_names)
-        request = ForkedPredictRequest(values, features, _copy_patients(examples), timeout_s)
-        # A timeout of the whole call would let the patients that hang decide on all scores.
-        total_timeout_s = self._timeout_s + 2 * row_count * timeout_s
-        result = self._call_method("predict", request, (row_count * label_count + 1,), total_timeout_s, False)
-        return result[:-1].reshape(row_count, label_count), 0.0 if result[-1] else timeout_s
+        return self._call_method("predict", request, shape, timeout_s, self._checks_scores)
 
     def describe_model(self) -> ModelDescription:
         content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()
@@ -186,6 +190,9 @@ class IsolatedTrainer:
         arrays = copy_array(parameters), reference_array(inputs), copy_array(weights), reference_array(labels, "int8")
         return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None)
 
+    def get_failed_weight(self) -> float:
+        return float(self._call_method("get_failed_weight", FailedWeightRequest(), (1,))[0])
+
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         return self._call_method("serialize_onnx", OnnxRequest(copy_array(parameters)), None).tobytes()
 
@@ -202,7 +209,7 @@ class IsolatedTrainer:
         method_name: str,
         request: Request | None,
         expected_shape: tuple[int, ...] | None,
-        call_timeout_s: float | None = None,
+        call_timeout_s: float = math.inf,
         checks_values: bool = True,
     ) -> NDArray[Any]:
         with self._call_lock:
@@ -211,7 +218,7 @@ class IsolatedTrainer:
                 process = self._process or self._start_process(timeout_s)
                 if request is None:
                     return np.empty(0, np.float32)
-                stage, timeout_s = method_name, call_timeout_s or self._timeout_s
+                stage, timeout_s = method_name, min(call_timeout_s, self._timeout_s)
                 result = self._exchange_messages(process, request, timeout_s)
                 _check_shape(result, expected_shape)
                 if checks_values:
@@ -227,7 +234,11 @@ class IsolatedTrainer:
                     cause = f"the process ended with status {exit_status}"
                 else:
                     cause = str(error)
-                raise TrainerError(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
+                error_type = PluginSetupError if isinstance(error, PluginSetupError) else TrainerError
+                raise error_type(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
+            finally:
+                if self._process and self._process.needs_replacement:
+                    self._kill_process()
 
     def _start_process(self, timeout_s: float) -> _TrainerProcess:
         with self._state_lock:
@@ -246,8 +257,11 @@ class IsolatedTrainer:
                     deadline = get_monotonic_time() + timeout_s
                 case ImportedSources(sources):
                     self._load_request.sources.update(sources | self._load_request.sources)
-                case Failure(message, is_prediction_unsupported):
-                    raise (PredictionUnsupportedError if is_prediction_unsupported else TrainerError)(message)
+                case PluginState(state, needs_new_process):
+                    self._load_request = replace(self._load_request, state=state)
+                    process.needs_replacement = needs_new_process
+                case Failure(message, cause):
+                    raise _ERROR_TYPES[cause](message)
                 case InlineArray() as result:
                     return result.decode()
 
@@ -255,21 +269,6 @@ class IsolatedTrainer:
         with self._state_lock:
             process, self._process = self._process, None
         return process.kill() if process else None
-
-
-def _build_train_request(parameters: FloatArray, examples: Examples, seed: int) -> TrainRequest:
-    features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
-    return TrainRequest(copy_array(parameters), features, labels, seed)
-
-
-def _build_random_request(parameters: FloatArray, examples: Examples) -> TrainRequest:
-    features, labels = RandomArray("float32", examples.features.shape), RandomArray("int8", examples.labels.shape)
-    return TrainRequest(copy_array(parameters), features, labels, 0)
-
-
-def _copy_patients(examples: Examples) -> InlineArray:
-    indices = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
-    return copy_array(indices, "int32")
 
 
 def _check_shape(result: FloatArray, expected_shape: tuple[int, ...] | None) -> None:

@@ -3,13 +3,16 @@
 import contextlib
 import importlib
 import sys
+from importlib.machinery import PathFinder
+from itertools import takewhile
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 
 from padsum.learning.job import FLOWER_PREFIX, MODULE_PREFIX, is_module_path
-from padsum.learning.trainer import Plugin, Trainer, TrainerContext, TrainerError
+from padsum.learning.trainer import Plugin, PluginSetupError, Trainer, TrainerContext, TrainerError
 
 
 def load_trainer(import_path: str, context: TrainerContext) -> Plugin:
@@ -50,8 +53,8 @@ def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
     return trainer
 
 
-def _describe_missing_extra(error: ModuleNotFoundError, extra: str) -> TrainerError:
-    return TrainerError(f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')
+def _describe_missing_extra(error: ModuleNotFoundError, extra: str) -> PluginSetupError:
+    return PluginSetupError(f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')
 
 
 def get_module_name(import_path: str) -> str:
@@ -62,14 +65,25 @@ def get_module_name(import_path: str) -> str:
 def import_object(import_path: str) -> Any:
     module_name, _, attribute_name = import_path.rpartition(":")
     if not module_name or not attribute_name.isidentifier():
-        raise TrainerError("an import path has the form MODULE:NAME or FILE.py:NAME")
-    if not module_name.endswith(".py"):
-        return getattr(importlib.import_module(module_name), attribute_name)
-    path = Path(module_name).expanduser().resolve()
-    if not path.is_file():
-        raise TrainerError(f"{path} does not exist")
-    sys.path.insert(0, str(path.parent))  # As for a script: the file can import the modules next to it.
-    module = importlib.import_module(path.stem)
-    if Path(module.__file__ or "") != path:
-        raise TrainerError(f"{path} has the same name as the module {module.__file__}; rename it")
+        raise PluginSetupError("an import path has the form MODULE:NAME or FILE.py:NAME")
+    is_file = module_name.endswith(".py")
+    module = _import_file(Path(module_name).expanduser().resolve()) if is_file else importlib.import_module(module_name)
+    if not hasattr(module, attribute_name):
+        raise PluginSetupError(f"{module_name} does not define {attribute_name}")
     return getattr(module, attribute_name)
+
+
+def _import_file(path: Path) -> ModuleType:
+    """The file can import the modules next to it, as a script can, and its own package, as under Flower."""
+    if not path.is_file():
+        raise PluginSetupError(f"{path} does not exist")
+    packages = list(takewhile(lambda item: item.name.isidentifier() and (item / "__init__.py").is_file(), path.parents))
+    if packages and PathFinder.find_spec(packages[-1].name, [str(path.parent)]):
+        packages = []  # A module next to the file has the package's name.
+    sys.path[:0] = map(str, (path.parent, path.parents[len(packages)]))
+    # A Flower project's package needs no __init__.py.
+    sys.path += [str(item) for item in path.parents if (item / "pyproject.toml").is_file()][:1]
+    module = importlib.import_module(".".join([*(item.name for item in reversed(packages)), path.stem]))
+    if Path(module.__file__ or "") != path:
+        raise PluginSetupError(f"{path} has the same name as the module {module.__file__}; rename it")
+    return module

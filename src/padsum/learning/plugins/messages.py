@@ -47,39 +47,14 @@ def _map_file(path: str) -> NDArray[Any]:
     return np.lib.format.open_memmap(path, mode="r")
 
 
-class RandomArray(msgspec.Struct, frozen=True, tag=True):
-    """Normal features or binary labels, which the trainer process draws itself."""
-
-    dtype: Literal["float32", "int8"]
-    shape: tuple[int, ...]
-
-    def decode(self) -> NDArray[Any]:
-        return _draw_array(self)
-
-
-@lru_cache(maxsize=2)
-def _draw_array(array: RandomArray) -> NDArray[Any]:
-    generator, values = np.random.default_rng(0), np.empty(array.shape, array.dtype)
-    if array.dtype == "float32":
-        generator.standard_normal(dtype=np.float32, out=values)
-    else:
-        values[:] = generator.integers(0, 2, array.shape, np.int8)
-    return values
-
-
-def clear_cached_arrays() -> None:
-    _map_file.cache_clear()
-    _draw_array.cache_clear()
-
-
-Array: TypeAlias = InlineArray | MappedArray | RandomArray
+Array: TypeAlias = InlineArray | MappedArray
 
 
 def decode_private_array(array: Array) -> NDArray[Any]:
     """Return an array that a plug-in may overwrite, without an effect on the file or on a later call."""
     if isinstance(array, MappedArray):
         return np.lib.format.open_memmap(array.path, mode="c")
-    return array.decode().copy() if isinstance(array, RandomArray) else array.decode()
+    return array.decode()
 
 
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
@@ -88,6 +63,8 @@ class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     search_paths: tuple[str, ...] = ()  # If given, they replace `sys.path`.
     has_cache: bool = True
     sources: dict[bytes, bytes] = {}  # For `module_cache.pinned_sources`.
+    state: bytes = b""  # That of the last PluginState.
+    reveals_errors: bool = False  # Whether a Failure may quote an exception.
 
 
 class InitialParametersRequest(msgspec.Struct, frozen=True, tag=True):
@@ -99,17 +76,7 @@ class TrainRequest(msgspec.Struct, frozen=True, tag=True):
     features: Array
     labels: Array
     seed: int
-    rows: InlineArray | None = None  # The indices of the rows to train on, if not all.
-
-
-class TrainingTimeRequest(msgspec.Struct, frozen=True, tag=True):
-    """The reply is that of `forking.time_training`."""
-
-    real: TrainRequest
-    random: TrainRequest
-    patient_indices: InlineArray
-    random_timeout_s: float
-    real_timeout_s: float
+    round_number: int
 
 
 class PredictRequest(msgspec.Struct, frozen=True, tag=True):
@@ -120,19 +87,6 @@ class PredictRequest(msgspec.Struct, frozen=True, tag=True):
 class LogitsRequest(msgspec.Struct, frozen=True, tag=True):
     parameters: InlineArray
     inputs: Array
-
-
-class PatientTimeoutRequest(msgspec.Struct, frozen=True, tag=True):
-    """The reply is the timeout for a ForkedPredictRequest."""
-
-    parameters: InlineArray
-
-
-class ForkedPredictRequest(PredictRequest, frozen=True):
-    """The reply is the flat scores, and then the number of patients that timed out."""
-
-    patient_indices: InlineArray
-    timeout_s: float
 
 
 class DescriptionRequest(msgspec.Struct, frozen=True, tag=True):
@@ -150,6 +104,10 @@ class GradientSumRequest(FeatureSumRequest, frozen=True):
     clip: ClipSettings
 
 
+class FailedWeightRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
 class OnnxRequest(msgspec.Struct, frozen=True, tag=True):
     parameters: InlineArray
 
@@ -158,21 +116,26 @@ Request: TypeAlias = (
     LoadRequest
     | InitialParametersRequest
     | TrainRequest
-    | TrainingTimeRequest
     | PredictRequest
     | LogitsRequest
-    | PatientTimeoutRequest
-    | ForkedPredictRequest
     | DescriptionRequest
     | FeatureSumRequest
     | GradientSumRequest
+    | FailedWeightRequest
     | OnnxRequest
 )
 
 
 class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
-    is_prediction_unsupported: bool = False
+    cause: Literal["call", "setup", "prediction unsupported"] = "call"
+
+
+class PluginState(msgspec.Struct, frozen=True, tag=True):
+    """What a call has left for the next one, in any process. It precedes the call's result."""
+
+    state: bytes
+    needs_new_process: bool
 
 
 class Progress(msgspec.Struct, frozen=True, tag=True):
@@ -185,7 +148,7 @@ class ImportedSources(msgspec.Struct, frozen=True, tag=True):
     sources: dict[bytes, bytes]
 
 
-Reply: TypeAlias = InlineArray | Failure | Progress | ImportedSources
+Reply: TypeAlias = InlineArray | Failure | Progress | ImportedSources | PluginState
 
 
 def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:

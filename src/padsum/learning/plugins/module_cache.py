@@ -1,18 +1,14 @@
-"""Makes the next import of a plug-in's own modules give the job's code and new globals."""
+"""Makes every process of a job import the same source of a plug-in's own modules."""
 
-import importlib.util
 import os
 import sys
 import sysconfig
 from collections.abc import Mapping
 from importlib import machinery
-from importlib.machinery import ExtensionFileLoader, ModuleSpec
+from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
 from typing import Any, Final
 
-from padsum.learning.plugins.loading import get_module_name
-
-_KEPT_PACKAGES: Final = sys.stdlib_module_names | {"__main__", "__mp_main__", "padsum"}
 _LIBRARY_DIRECTORY_NAMES: Final = ("site-packages", "dist-packages")
 # By path, each source file's content when a process of this job first imported it. Installed modules have no entry.
 pinned_sources: Final[dict[bytes, bytes]] = {}
@@ -48,35 +44,3 @@ def disable_bytecode_cache() -> None:
     )
     sys.path_hooks.insert(0, hook)
     sys.path_importer_cache.clear()
-
-
-def unload_modules(import_path: str) -> None:
-    """Remove the plug-in's top-level package and, unless it is installed, the packages beside it."""
-    module_name = get_module_name(import_path)
-    # Attribute access would make a lazy module import its content.
-    specs = {name: getattr(item, "__dict__", {}).get("__spec__") for name, item in sys.modules.copy().items()}
-    if module_name.endswith(".py"):
-        packages, directories = set(), {Path(module_name).expanduser().resolve().parent}
-    else:
-        package = module_name.partition(".")[0]
-        spec = specs[package] if package in specs else importlib.util.find_spec(package)
-        packages, directories = {package}, _get_source_directories(spec)
-    packages |= {
-        name for name, spec in specs.items() if "." not in name and directories & _get_source_directories(spec)
-    }
-    # A process can initialize an extension module only once.
-    packages -= _KEPT_PACKAGES | {
-        name.partition(".")[0] for name, spec in specs.items() if spec and isinstance(spec.loader, ExtensionFileLoader)
-    }
-    for name in specs:
-        if name.partition(".")[0] in packages:
-            del sys.modules[name]
-
-
-def _get_source_directories(spec: ModuleSpec | None) -> set[Path]:
-    """Return the directories that contain a top-level module or package, except those of installed libraries."""
-    if spec is None:
-        return set()
-    locations = spec.submodule_search_locations or ([spec.origin] if spec.has_location and spec.origin else [])
-    directories = {Path(location).parent.resolve() for location in locations}
-    return {directory for directory in directories if directory.name not in _LIBRARY_DIRECTORY_NAMES}

@@ -6,7 +6,6 @@ from functools import partial
 from typing import Final, TypeAlias, cast
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
@@ -16,7 +15,6 @@ from padsum.learning.calibration import convert_to_logits
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.isolation import IsolatedTrainer, check_values
-from padsum.learning.plugins.preparation import mark_variances
 from padsum.learning.trainer import GradientTrainer, Inputs, Plugin, create_context
 from padsum.learning.weights import Weights
 
@@ -35,9 +33,6 @@ def open_predictor(weights: Weights, trainer_path: str | None) -> Iterator[Predi
             raise ConfigError(f"--trainer={trainer_path!r} does not apply: the model has the built-in head")
         yield create_predictor(weights, None)
         return
-    if job.has_flower_client and trainer_path is not None:
-        context = mark_variances(create_context(job), partial(IsolatedTrainer, trainer_path, timeout_s=LOCAL_TIMEOUT_S))
-        job = replace(job, tensors=context.tensors)
     with open_plugin(job, trainer_path) as trainer:
         yield create_predictor(weights, trainer)
 

@@ -10,46 +10,43 @@ import sys
 import traceback
 from collections.abc import Callable
 from functools import partial
-from typing import Any, cast
+from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from padsum.learning.plugins.forking import measure_patient_timeout, predict_patients, time_training
+from padsum.learning.plugins.forking import is_fork_safe, run_forked
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
+    FailedWeightRequest,
     Failure,
     FeatureSumRequest,
-    ForkedPredictRequest,
     GradientSumRequest,
     ImportedSources,
     InitialParametersRequest,
     LoadRequest,
     LogitsRequest,
     OnnxRequest,
-    PatientTimeoutRequest,
+    PluginState,
     PredictRequest,
     Progress,
     Reply,
     Request,
-    TrainingTimeRequest,
     TrainRequest,
-    clear_cached_arrays,
     copy_array,
     decode_private_array,
     receive_payload,
     send_message,
 )
-from padsum.learning.plugins.module_cache import disable_bytecode_cache, pinned_sources, unload_modules
+from padsum.learning.plugins.module_cache import disable_bytecode_cache, pinned_sources
 from padsum.learning.trainer import (
     Examples,
     GradientTrainer,
     Plugin,
+    PluginSetupError,
     PredictionUnsupportedError,
     Trainer,
-    TrainerContext,
     TrainerError,
     describe_plugin,
 )
@@ -68,53 +65,77 @@ def terminate_with_parent(parent_pipe: int) -> None:
         sys.exit()
 
 
+@runtime_checkable
+class StatefulAdapter(Protocol):
+    """padsum's adapter of a plug-in. With `needs_process_per_call`, only `state` passes from one call to the next."""
+
+    state: bytes
+    needs_process_per_call: bool
+    is_forked: bool
+
+    def start_round(self, round_number: int) -> None: ...
+
+
 class RequestHandler:
     _trainer: Plugin
-    _context: TrainerContext
 
-    def __init__(self, report_progress: Callable[[], None]) -> None:
-        self._report_progress = report_progress
+    def __init__(self, send_notice: Callable[[Progress | PluginState], None]) -> None:
+        self._send_notice = send_notice
+        self._reveals_errors = False
 
     def handle_request(self, request: Request) -> Reply:
+        if isinstance(request, LoadRequest) or not isinstance(adapter := self._trainer, StatefulAdapter):
+            return self._compute_reply(request)
+        if isinstance(request, TrainRequest):
+            adapter.start_round(request.round_number)
+        adapter.is_forked = adapter.needs_process_per_call and is_fork_safe()
+        if adapter.is_forked:
+            try:
+                result = run_forked(lambda: msgspec.msgpack.encode((self._compute_reply(request), adapter.state)))
+            except TrainerError as error:
+                return Failure(str(error))
+            reply, adapter.state = msgspec.msgpack.decode(result, type=tuple[Reply, bytes])
+        else:
+            reply = self._compute_reply(request)
+        self._send_notice(PluginState(adapter.state, adapter.needs_process_per_call and not adapter.is_forked))
+        return reply
+
+    def _compute_reply(self, request: Request) -> Reply:
         try:
             result = self._call_trainer(request)
             if isinstance(request, DescriptionRequest | OnnxRequest):
                 return copy_array(np.frombuffer(result, np.uint8), "uint8")
             return copy_array(result, "float64" if isinstance(request, PredictRequest) else "float32")
+        except PredictionUnsupportedError as error:
+            return Failure(str(error), "prediction unsupported")
         except TrainerError as error:
-            return Failure(str(error), isinstance(error, PredictionUnsupportedError))
+            return Failure(str(error), "setup" if isinstance(error, PluginSetupError) else "call")
         except Exception as error:
             # A hospital reports the failure to the coordinators. The exception's text may quote records or
             # parameters, so it goes only to the local standard error.
             traceback.print_exc()
             module_name = f" ({error.name})" if isinstance(error, ImportError) and error.name else ""
-            return Failure(f"{type(error).__name__}{module_name}; the traceback is in the local log")
+            detail = f": {error}" if self._reveals_errors else "; the traceback is in the local log"
+            is_setup = isinstance(request, LoadRequest) and isinstance(error, ImportError)
+            return Failure(f"{type(error).__name__}{module_name}{detail}", "setup" if is_setup else "call")
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
-            case LoadRequest(import_path, context, search_paths, has_cache, sources):
+            case LoadRequest(import_path, context, search_paths, has_cache, sources, state, reveals_errors):
                 pinned_sources.update(sources)
                 sys.path[:] = search_paths or sys.path
-                vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
-                clear_cached_arrays()
-                unload_modules(import_path)
-                self._trainer, self._context = load_trainer(import_path, context), context
+                self._reveals_errors = reveals_errors
+                self._trainer = load_trainer(import_path, context)
                 if hasattr(self._trainer, "configure_batches"):
-                    self._trainer.configure_batches(self._report_progress, has_cache)
+                    self._trainer.configure_batches(partial(self._send_notice, Progress()), has_cache)
+                if isinstance(self._trainer, StatefulAdapter):
+                    self._trainer.state = state
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
-            case TrainRequest(parameters, features, labels, seed, rows):
+            case TrainRequest(parameters, features, labels, seed):
                 examples = Examples(decode_private_array(features), decode_private_array(labels))
-                examples = examples if rows is None else examples.select_rows(rows.decode())
                 return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
-            case TrainingTimeRequest():
-                return self._time_training(request)
-            case PatientTimeoutRequest(parameters):
-                predict = partial(self._trainer.predict, parameters.decode())
-                return [measure_patient_timeout(predict, self._context.feature_count, len(self._context.label_names))]
-            case ForkedPredictRequest():
-                return self._predict_forked(request)
             case PredictRequest(parameters, features):
                 return self._trainer.predict(parameters.decode(), decode_private_array(features))
             case LogitsRequest(parameters, inputs):
@@ -127,26 +148,10 @@ class RequestHandler:
             case FeatureSumRequest(parameters, inputs, weights):
                 trainer = cast(GradientTrainer, self._trainer)
                 return trainer.sum_features(parameters.decode(), inputs.decode(), weights.decode())
+            case FailedWeightRequest():
+                return [cast(GradientTrainer, self._trainer).get_failed_weight()]
             case OnnxRequest(parameters):
                 return cast(GradientTrainer, self._trainer).serialize_onnx(parameters.decode())
-
-    def _time_training(self, request: TrainingTimeRequest) -> list[float]:
-        real, random, trainer = request.real, request.random, cast(Trainer, self._trainer)
-        durations_s = time_training(
-            lambda examples: trainer.train(real.parameters.decode(), examples, real.seed),
-            Examples(real.features.decode(), real.labels.decode(), request.patient_indices.decode()),
-            Examples(random.features.decode(), random.labels.decode()),
-            request.random_timeout_s,
-            request.real_timeout_s,
-        )
-        clear_cached_arrays()
-        return durations_s
-
-    def _predict_forked(self, request: ForkedPredictRequest) -> NDArray[np.float64]:
-        predict = partial(self._trainer.predict, request.parameters.decode())
-        features, patient_indices = request.features.decode(), request.patient_indices.decode()
-        label_count = len(self._context.label_names)
-        return np.append(*predict_patients(predict, features, patient_indices, label_count, request.timeout_s))
 
 
 def main() -> None:
@@ -157,7 +162,7 @@ def main() -> None:
     decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
     with socket.socket(fileno=socket_descriptor) as connection, contextlib.suppress(EOFError, ConnectionError):
         connection.set_inheritable(False)
-        handler = RequestHandler(partial(send_message, connection, Progress()))
+        handler = RequestHandler(partial(send_message, connection))
         reported_count = 0
         while True:
             reply = handler.handle_request(decoder.decode(receive_payload(connection)))

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable
 from functools import lru_cache
 
-from padsum.learning.job import MAX_EPSILON, JobSpec, PrivacySettings
+from padsum.learning.job import MAX_EPSILON, PrivacySettings
 from padsum.learning.progress import COST_TOLERANCE, JobProgress
 from padsum.learning.settings import LearningSettings
 
@@ -16,7 +16,6 @@ from padsum.learning.settings import LearningSettings
 _EPSILON_MARGIN = 1e-4
 _RELATIVE_MARGIN = 1e-4
 _BISECTION_STEP_COUNT = 60
-_OVERLAP_WEIGHT = math.sqrt(0.5)
 
 
 def calibrate_budget(privacy: PrivacySettings) -> float:
@@ -25,11 +24,6 @@ def calibrate_budget(privacy: PrivacySettings) -> float:
         return 0.0
     limit = compute_cost_limit(privacy.epsilon - _EPSILON_MARGIN, privacy.delta * (1 - _RELATIVE_MARGIN))
     return limit * (1 - 2 * COST_TOLERANCE)
-
-
-def get_overlap_weight(job: JobSpec) -> float:
-    """Return the factor on every upload that keeps a patient of two splits within the higher of their charged costs."""
-    return _OVERLAP_WEIGHT if job.has_overlapping_splits else 1.0
 
 
 def compute_lifetime_limit(settings: LearningSettings) -> float:

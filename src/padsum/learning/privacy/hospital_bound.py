@@ -87,10 +87,10 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     """Return the largest norm of an honest hospital's values in a round of `kind`, in any roster."""
     if kind == "training" and not job.clips_patients:
         return 1.0
+    if job.bounds_hospital_statistics:
+        return 1.0
     if job.hospital_level == "off":
         return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
-    if job.hospital_level == "vector":
-        return 1.0
     if kind == "centering":
         return _CENTERING_NORM
     if kind in _MAX_BALANCED_WEIGHTS:

@@ -31,13 +31,9 @@ class ReadinessSchedule:
         self._margin = secrets.SystemRandom().uniform(*_MARGIN_RANGE)
         self._durations_s: dict[RoundKind, deque[float]] = defaultdict(lambda: deque(maxlen=_HISTORY_LENGTH))
 
-    def choose_duration(self, kind: RoundKind, duration_s: float, is_fixed: bool = False) -> float:
-        """Record a computation that took `duration_s`, and return the time from its start to its release.
-
-        With `is_fixed`, it was padded to just below a grid point, and needs no margin.
-        """
+    def choose_duration(self, kind: RoundKind, duration_s: float) -> float:
+        """Record a computation that took `duration_s`, and return the time from its start to its release."""
         durations_s = self._durations_s[kind]
         durations_s.append(duration_s)
-        margin = 1.0 if is_fixed else self._margin
-        usual_s = round_duration(max(margin * statistics.median_low(durations_s), self._min_duration_s))
+        usual_s = round_duration(max(self._margin * statistics.median_low(durations_s), self._min_duration_s))
         return usual_s * max(math.ceil(duration_s / usual_s), 1)

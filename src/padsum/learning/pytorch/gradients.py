@@ -21,6 +21,8 @@ from padsum.learning.trainer import MISSING_LABEL, TrainerError
 
 Tensors: TypeAlias = dict[str, Tensor]
 
+SUMMED_WEIGHT_NAME = "/weight"  # The entry of `sum_rows` with the weight of the rows that have not failed.
+
 
 class GradientClipper:
     """`scales` has, by name, the derivative of each trained tensor by its flat parameters."""
@@ -60,7 +62,7 @@ class GradientClipper:
         is_finite = norms.isfinite()
         rows = slice(None) if is_finite.all() else is_finite
         factors = -weights / norms.clamp(min=clip_norm)
-        sums = {}
+        sums = {SUMMED_WEIGHT_NAME: weights[rows].sum(dtype=torch.float64)}
         for name, scale in scales.items():
             if name not in layer_inputs:
                 sums[name] = (factors * scale)[rows] @ gradients[name][rows]

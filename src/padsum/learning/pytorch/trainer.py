@@ -24,7 +24,7 @@ from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
 from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
-from padsum.learning.pytorch.gradients import GradientClipper, Tensors
+from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
 from padsum.learning.pytorch.tracing import trace_function
 from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescription, TrainerContext, TrainerError
@@ -105,6 +105,7 @@ class ModuleTrainer:
         self._padding_row = self._probe[0].numpy().squeeze(0) * 255 if model.image_size else self._probe[0].numpy()
         self._batched_inputs: dict[int, _BatchedInputs] = {}
         self._free_cache_bytes = MAX_CACHE_BYTES if network.has_stem and context.hospital_id is not None else 0
+        self._failed_weight = 0.0
         self._report_progress: Callable[[], None] = lambda: None
         # Tracing refuses a model whose own code would run on records, so it belongs to loading.
         self._compute_gradients = self._trace_gradients()
@@ -156,6 +157,7 @@ class ModuleTrainer:
             sums = _add_tensors(map(sum_group, iter(lambda: list(islice(results, group_length)), [])))
         if not sums:
             raise TrainerError("the gradient of every image has failed")
+        self._failed_weight = float(weights.sum(dtype=np.float64)) - float(sums[SUMMED_WEIGHT_NAME])
         layouts = self._description.tensors[1:]
         for item in layouts:
             if clip.label_norm is not None and len(item.shape) < 2:
@@ -169,6 +171,9 @@ class ModuleTrainer:
             shared_norm = clip.label_norm * math.sqrt(self._label_count)
             _limit_rows([sums[name].view(1, -1) for name in shared_names], shared_norm)
         return np.concatenate([sums[item.name].numpy().ravel() for item in layouts])
+
+    def get_failed_weight(self) -> float:
+        return self._failed_weight
 
     def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.float64]:
         return np.asarray(torch.from_numpy(self.compute_logits(parameters, features)).double().sigmoid().numpy())

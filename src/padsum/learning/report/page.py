@@ -10,7 +10,7 @@ import msgspec
 
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
 from padsum.learning.calibration import NEUTRAL_PREVALENCE
-from padsum.learning.curve import build_curve
+from padsum.learning.curve import build_curve, find_learning_problem, format_history
 from padsum.learning.final.federated import compute_federated_metrics
 from padsum.learning.final.metrics import Estimate, LabelMetrics
 from padsum.learning.job import JobSpec
@@ -38,6 +38,11 @@ _BALANCED_WEIGHTING: Final = (
     "A hospital's positives and negatives have the same total weight. It grows with the count of the rarer class up to "
     "a limit, so a hospital that lacks a class does not count for that label. "
 )
+_AUC_ONLY_STATEMENT: Final = (
+    "This job's epsilon covers a whole hospital, so it has measured only an AUC, and no curves or calibration. Each "
+    "hospital with both classes counts equally, and with at least 0.5, which overstates a useless model's AUC. The 95% "
+    "intervals cover the noise only, not the sampling of patients."
+)
 _FORMAT2_WEIGHTING: Final = "The round is from padsum 0.2.0, which limited each class's weight per hospital. "
 _FORMAT1_STATEMENT: Final = (
     "However, this job began with padsum 0.1.0. For the rounds before the upgrade, the guarantee holds per image, not "
@@ -58,6 +63,7 @@ class Report(msgspec.Struct, frozen=True):
     hospitals: tuple[HospitalParticipation, ...] = ()
     progress: JobProgress | None = None
     statistic_rounds: tuple[StatisticRound, ...] = ()
+    learning_problem: str | None = None
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -79,6 +85,7 @@ def build_job_report(model: GlobalModel, participation: Participation, prevalenc
         hospitals=participation.list_hospitals(),
         progress=progress,
         statistic_rounds=participation.list_statistic_rounds(),
+        learning_problem=find_learning_problem(progress),
     )
 
 
@@ -92,6 +99,8 @@ def render_page(report: Report) -> bytes:
     add_element(head, "style", _STYLE)
     add_element(body, "h1", job.name)
     add_element(body, "p", f"The model after {report.round_count} of {job.rounds} rounds. Not for clinical use.")
+    if report.learning_problem:
+        add_element(add_element(body, "p"), "strong", f"Warning: {report.learning_problem}.")
     if progress is not None:
         _add_federated_results(body, progress, report)
     if report.local_metrics:
@@ -105,7 +114,10 @@ def render_page(report: Report) -> bytes:
         _add_metrics(body, report.local_metrics, "Images")
     if progress is not None:
         add_element(body, "h2", "Validation during training")
-        body.append(build_curve(progress))
+        if any(item.is_vote_only for item in progress.evaluations):
+            add_element(body, "pre", format_history(progress), style="overflow-x:auto")
+        else:
+            body.append(build_curve(progress))
         add_element(body, "h2", "Privacy")
         add_element(body, "p", _describe_privacy(progress))
         add_element(body, "h2", "Participation")
@@ -130,6 +142,14 @@ def _add_federated_results(body: Element, progress: JobProgress, report: Report)
     missing = [name for item in report.statistic_rounds if item.kind == "test" for name in item.missing_hospitals]
     text = f"From one masked sum over {final.test.participant_count} hospitals"
     text += f", without {', '.join(missing)}. " if missing else ". "
+    if final.test.is_auc_only:
+        add_element(body, "p", text + _AUC_ONLY_STATEMENT)
+        rows = [
+            (label, format_estimate(item.estimates["auc"] if item else None))
+            for label, item in report.test_metrics.items()
+        ]
+        add_table(body, ["Label", "AUC within hospitals"], rows)
+        return
     text += _BALANCED_WEIGHTING if final.test.is_balanced else _FORMAT2_WEIGHTING
     text += (
         "A patient's images together count once. The 95% intervals cover the noise and the sampling of patients at "

@@ -1,0 +1,62 @@
+"""An opaque plug-in under privacy: whatever it reads and does, a computation ends within the signed duration."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import Final, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.clock import get_monotonic_time
+from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.trainer import Examples, FloatArray, TrainerError
+
+_PLUGIN_TIME_SHARE: Final = 0.9  # Of the duration. The rest is for clipping and for the ledger.
+
+Result = TypeVar("Result")
+
+
+class DeadlineTrainer:
+    """All calls after `start_round` share one deadline, at which a call is killed and raises TrainerError.
+
+    Loading counts towards it, since a module can read records at its import, but goes on for the next round.
+    """
+
+    def __init__(self, process: IsolatedTrainer, duration_s: float) -> None:
+        self.duration_s = duration_s
+        self._process = process
+        self._executor = ThreadPoolExecutor(1, "plugin")
+        self._deadline = 0.0
+
+    def start_round(self, round_number: int) -> None:
+        self._deadline = get_monotonic_time() + _PLUGIN_TIME_SHARE * self.duration_s
+        self._process.start_round(round_number)
+
+    def get_initial_parameters(self) -> FloatArray:
+        return self._process.get_initial_parameters()
+
+    def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
+        return self._call_process("train", lambda timeout_s: self._process.train(parameters, examples, seed, timeout_s))
+
+    def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
+        return self._call_process("predict", lambda timeout_s: self._process.predict(parameters, features, timeout_s))
+
+    def close(self) -> None:
+        self._process.close()
+        self._executor.shutdown()
+
+    def _call_process(self, method_name: str, call: Callable[[float], Result]) -> Result:
+        deadline = self._deadline
+
+        def run_call() -> Result:
+            self._process.load_plugin()
+            if (timeout_s := deadline - get_monotonic_time()) <= 0:
+                raise TimeoutError
+            return call(timeout_s)
+
+        # In another thread, because the time that a killed process needs to end depends on its memory.
+        future = self._executor.submit(run_call)
+        if wait([future], max(deadline - get_monotonic_time(), 0)).done and get_monotonic_time() < deadline:
+            return future.result()
+        future.cancel()
+        raise TrainerError(f"loading and {method_name} gave no result within job.training_s={self.duration_s:g}")

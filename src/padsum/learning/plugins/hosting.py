@@ -1,0 +1,110 @@
+"""A hospital's plug-in processes, one per job."""
+
+import logging
+import threading
+from collections.abc import Collection
+from typing import Any, TypeAlias
+
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import JobSpec
+from padsum.learning.plugins.deadline import DeadlineTrainer
+from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.progress import JobProgress
+from padsum.learning.settings import LearningSettings
+from padsum.learning.trainer import TrainerError, create_context, describe_plugin
+
+HostedPlugin: TypeAlias = IsolatedTrainer | DeadlineTrainer
+
+logger = logging.getLogger(__name__)
+
+
+class PrivateModuleTrainer(IsolatedTrainer):
+    """One process suffices for a module, which runs as a graph on batches of a fixed shape.
+
+    No record can end that process, but the cache grows with their number. If running out of memory gave zeros, one
+    patient could decide on the whole sum, so a failed call is repeated without the cache.
+    """
+
+    def _call_method(self, method_name: str, *arguments: Any, **options: Any) -> NDArray[Any]:
+        try:
+            return super()._call_method(method_name, *arguments, **options)
+        except TrainerError as error:
+            if method_name == "loading" or self._is_closed:
+                raise
+            logger.warning("%s; repeating the call in a new process without a cache", error)
+            self._load_request = replace(self._load_request, has_cache=False)
+            return super()._call_method(method_name, *arguments, **options)
+
+
+class PluginHost:
+    """Each job loads the plug-in anew, since its code may have changed. Any thread may call the methods."""
+
+    def __init__(self, settings: LearningSettings, hospital_id: int) -> None:
+        self._settings = settings
+        self._hospital_id = hospital_id
+        self._plugins: dict[str, HostedPlugin] = {}
+        self._retained_ids: Collection[str] | None = None
+        self._closing_threads: list[threading.Thread] = []
+        self._lock = threading.Lock()
+
+    def get_fixed_duration(self, job: JobSpec) -> float | None:
+        """Return when every computation of `job` counts as finished, or None if that follows from measurements."""
+        if not (job.has_opaque_plugin and job.privacy.enabled):
+            return None
+        return max(job.get_training_s(), self._settings.min_training_s or 0.0)
+
+    def open_plugin(self, progress: JobProgress) -> HostedPlugin:
+        """Return the job's plug-in. No record can cause an error here."""
+        job = progress.job
+        with self._lock:
+            if self._retained_ids is not None and progress.job_id not in self._retained_ids:
+                raise TrainerError(f"job_id={progress.job_id} has ended")
+            if is_new := progress.job_id not in self._plugins:
+                self._plugins[progress.job_id] = self._create_plugin(job)
+            plugin = self._plugins[progress.job_id]
+        if isinstance(plugin, DeadlineTrainer):
+            plugin.duration_s = self.get_fixed_duration(job) or plugin.duration_s
+        elif is_new and job.has_module:
+            self._check_module(progress, plugin)
+        return plugin
+
+    def is_open(self, plugin: HostedPlugin) -> bool:
+        with self._lock:
+            return plugin in self._plugins.values()
+
+    def retain_jobs(self, job_ids: Collection[str]) -> None:
+        """End the processes and running calls of all other jobs, and start none for them. This does not block."""
+        with self._lock:
+            self._retained_ids = job_ids
+            self._closing_threads = [thread for thread in self._closing_threads if thread.is_alive()]
+            for job_id in self._plugins.keys() - job_ids:
+                self._closing_threads.append(threading.Thread(target=self._plugins.pop(job_id).close))
+                self._closing_threads[-1].start()
+
+    def close(self) -> None:
+        self.retain_jobs(())
+        for thread in self._closing_threads:
+            thread.join()
+
+    def _create_plugin(self, job: JobSpec) -> HostedPlugin:
+        settings, context = self._settings, create_context(job, self._hospital_id)
+        process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer
+        process = process_type(
+            settings.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled
+        )
+        duration_s = self.get_fixed_duration(job)
+        return process if duration_s is None else DeadlineTrainer(process, duration_s)
+
+    def _check_module(self, progress: JobProgress, plugin: HostedPlugin) -> None:
+        job = progress.job
+        try:
+            if describe_plugin(plugin).tensors != job.tensors:
+                raise JobRefusedError(f"job.tensors differs from the tensors of this hospital's {job.trainer!r}")
+        except (TrainerError, JobRefusedError):
+            with self._lock:
+                self._plugins.pop(progress.job_id, None)
+            plugin.close()
+            raise

@@ -1,0 +1,96 @@
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from padsum.datasets.dataset import Dataset, Examples
+from padsum.learning.curve import find_learning_problem
+from padsum.learning.job import PrivacySettings
+from padsum.learning.local_work import compute_result
+from padsum.learning.model import create_model, load_model
+from padsum.learning.plugins.failures import add_module_signal, append_signal
+from padsum.learning.plugins.preparation import prepare_job
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.trainer import create_context
+from tests.support.learning import ConstantTrainer, build_dataset, build_job
+
+
+class FailingTrainer:
+    def __init__(self, first_failing_round):
+        self.first_failing_round = first_failing_round
+
+    def start_round(self, round_number):
+        self.is_failing = round_number >= self.first_failing_round
+
+    def train(self, parameters, examples, seed):
+        return parameters + (np.nan if self.is_failing else 1)
+
+
+def run_until_detection(model, plugins, datasets=None):
+    contributors = create_contributors(model.job, datasets or [build_dataset(20)] * len(plugins), plugins)
+    for saved_round in simulate_rounds(model, contributors, Participation(0)):
+        if saved_round.model.progress.plugin_failures.is_detected:
+            break
+    assert saved_round.model.progress.rejected_sums is None
+    return load_model(saved_round.model.serialize()).progress
+
+
+def create_opaque_model(**fields):
+    return create_model(
+        build_job(trainer="plugin.py:create", backbone="none", rounds=100, **fields), np.zeros(10, np.float32)
+    )
+
+
+@pytest.mark.parametrize("first_failing_round", [1, 51])
+@pytest.mark.parametrize(("hospital_count", "max_round_count"), [(12, 25), (40, 8)])
+def test_failure_at_all_hospitals_is_detected_early(first_failing_round, hospital_count, max_round_count):
+    progress = run_until_detection(create_opaque_model(), [FailingTrainer(first_failing_round)] * hospital_count)
+    assert 0 <= progress.round_count - first_failing_round < max_round_count
+    assert "has failed or exceeded job.training_s=10 at most hospitals" in find_learning_problem(progress)
+
+
+@pytest.mark.parametrize("fields", [{"coordinate_fraction": 0.25}, {"bits": 4}, {"control_variates": True}], ids=str)
+def test_failure_is_detected_with_each_encoding(fields):
+    assert run_until_detection(create_opaque_model(**fields), [FailingTrainer(1)] * 40).round_count < 70
+
+
+@pytest.mark.parametrize(("hospital_count", "failing_count"), [(12, 0), (40, 10)])
+def test_failure_at_a_minority_pauses_no_job(hospital_count, failing_count):
+    plugins = [FailingTrainer(1 if index < failing_count else 1000) for index in range(hospital_count)]
+    progress = run_until_detection(create_opaque_model(), plugins)
+    assert progress.is_finished and find_learning_problem(progress) is None
+
+
+def test_failure_moves_an_upload_no_more_than_another_update():
+    model = create_opaque_model()
+    results = [compute_result(model, None, ConstantTrainer(value)) for value in (1, -1, 0, np.nan)]
+    uploads = [append_signal(model.job, item.values, item.failure_signal) for item in results]
+    assert max(np.linalg.norm(first - second) for first, second in combinations(uploads, 2)) == pytest.approx(2)
+    assert np.linalg.norm(uploads[0] - uploads[-1]) == pytest.approx(2)
+
+
+@pytest.mark.parametrize("max_norm", [1, 1000])
+def test_one_patient_moves_a_modules_sum_and_signal_by_at_most_one(max_norm):
+    def build_upload(good_count, failed_count):
+        return np.append(
+            *add_module_signal(np.float64([good_count]), failed_count, good_count + failed_count, max_norm)
+        )
+
+    uploads = np.array([[build_upload(good, failed) for good in range(30)] for failed in range(30)])
+    assert max(np.linalg.norm(np.diff(uploads, axis=axis), axis=2).max() for axis in (0, 1)) <= 1 + 1e-6
+    assert np.linalg.norm(uploads, axis=2).max() <= max_norm + 1e-6
+
+
+@pytest.mark.parametrize(("failed_count", "is_detected"), [(20, True), (19, True), (2, False)])
+@pytest.mark.parametrize("level", ["label", "vector"])
+def test_module_that_fails_on_most_patients_is_detected(failed_count, is_detected, level):
+    torch = pytest.importorskip("torch")
+    from padsum.learning.pytorch import TorchModel
+    from padsum.learning.pytorch.trainer import ModuleTrainer
+
+    job = build_job(trainer="torch:model.py:create", rounds=12, privacy=PrivacySettings(hospital_level=level))
+    plugin = ModuleTrainer(lambda _: TorchModel(torch.nn.Linear(job.feature_count, 1), torch.div), create_context(job))
+    examples = Examples(build_dataset(20).train.features, np.int8(np.arange(20) >= failed_count)[:, None])
+    datasets = [Dataset("test", job.labels, examples, examples, examples)] * 24
+    progress = run_until_detection(create_model(*prepare_job(job, plugin)), [plugin], datasets)
+    assert progress.plugin_failures.is_detected == is_detected == (progress.round_count < 7)

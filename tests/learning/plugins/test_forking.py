@@ -1,0 +1,80 @@
+"""Each call of a Flower `client_fn` has a process of its own."""
+
+import tempfile
+from contextlib import ExitStack, closing
+
+import numpy as np
+import pytest
+
+from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.trainer import Examples, TrainerContext, TrainerError
+
+pytest.importorskip("flwr")
+
+CLIENT_SOURCE = """
+import concurrent.futures, fcntl, multiprocessing, os, tempfile
+import numpy as np
+from flwr.client import NumPyClient
+from flwr.common import ConfigRecord
+
+CACHE = tempfile.TemporaryDirectory(prefix="module-cache-")
+POOL = concurrent.futures.ThreadPoolExecutor(1)
+np.random.seed(0)
+{statement}
+
+class Client(NumPyClient):
+    def __init__(self, context):
+        multiprocessing.set_start_method("spawn")  # This works once per process.
+        self.lock_file, self.step, self.state = open(__file__ + ".lock", "w"), 1.0, context.state
+        fcntl.flock(self.lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        self.cache, self.cycle = tempfile.TemporaryDirectory(prefix="client-cache-"), self
+
+    def get_parameters(self, config):
+        return [np.zeros(4)]
+
+    def fit(self, arrays, config):
+        self.step /= POOL.submit(int, 2).result()
+        self.state["calls"] = ConfigRecord(dict(count=self.state.get("calls", dict(count=0))["count"] + 1))
+        if arrays[0].any():
+            os.kill(os.getpid(), 9)
+        return [np.array([self.step, self.state["calls"]["count"], config["server_round"], np.random.rand()])], 1, {{}}
+"""
+EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
+
+
+@pytest.fixture
+def open_trainer(tmp_path):
+    def open_trainer(statement=""):
+        (path := tmp_path / "client.py").write_text(CLIENT_SOURCE.format(statement=statement))
+        return stack.enter_context(closing(IsolatedTrainer(f"flower:{path}:Client", TrainerContext(0, ()), 60)))
+
+    with ExitStack() as stack:
+        yield open_trainer
+
+
+def train_round(trainer, round_number):
+    trainer.start_round(round_number)
+    return trainer.train(np.zeros(4, np.float32), EXAMPLES, round_number).tolist()
+
+
+@pytest.mark.parametrize("statement", ["", "POOL.submit(int).result()"], ids=["fork", "thread at import"])
+def test_each_fit_has_a_new_client_and_the_state_of_the_last_successful_one(open_trainer, statement):
+    trainer = open_trainer(statement)
+    assert [train_round(trainer, number)[:3] for number in (5, 6)] == [[0.5, 1, 5], [0.5, 2, 6]]
+    with pytest.raises(TrainerError, match="ended with status -9"):
+        trainer.train(np.ones(4, np.float32), EXAMPLES, 0)
+    assert train_round(trainer, 7)[:3] == [0.5, 3, 7]
+
+
+def test_forks_do_not_repeat_random_numbers(open_trainer):
+    trainer = open_trainer()
+    assert train_round(trainer, 1)[3] != train_round(trainer, 2)[3]
+
+
+def test_temporary_directories_end_with_their_client_or_process(open_trainer, tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    train_round(trainer := open_trainer(), 1)
+    assert [path.name.split("-")[0] for path in tmp_path.rglob("*-cache-*")] == ["module"]
+    trainer.close()
+    assert not list(tmp_path.rglob("*-cache-*"))
