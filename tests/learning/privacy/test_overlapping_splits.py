@@ -29,7 +29,8 @@ def test_patient_of_two_splits_spends_at_most_the_reported_cost(evaluation_inter
             model = model.update_job(replace(model.job, evaluation_interval=None))
         with patch.object(Quantizer, "quantize", autospec=True) as quantize:
             upload_update(contributor, model)
-        sensitivity = quantize.call_args.args[3] * (2 if model.progress.kind == "training" else 1)
+        _, values, _, weight, _ = quantize.call_args.args
+        sensitivity = weight * (2 * np.linalg.norm(values) if model.progress.kind == "training" else 1)
         costs[model.progress.split] += (sensitivity / get_noise_deviation(model.progress)) ** 2
         model = save_round(model, model.round_count + 1)
     patient_cost = sum(costs.values())  # Through a fitted scaler, one patient changes the scores of every split.
