@@ -102,12 +102,19 @@ def test_member_add_resolves_a_relative_data_path_from_the_working_directory(tmp
     assert load_hospital_config(tmp_path / "output" / "hospital-11").learning.data == tmp_path / "dataset"
 
 
-def test_member_add_charges_a_new_bundle_for_removed_hospitals_and_says_so(tmp_path, monkeypatch):
+def test_member_add_asks_whether_a_site_is_a_removed_one(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("federation.toml").write_text("hospital_count = 13")
     run_padsum("init", "federation.toml", "--output", "output")
     run_padsum("member", "remove", "output", "hospital-3", "--offline")
-    assert "removed IDs [3]" in run_padsum("member", "add", "output", "--offline").stdout
+    for options, message in [
+        ((), "--new-site"),
+        (["--returning=13"], "never"),
+        (["--returning=3", "--new-site"], "exclude"),
+    ]:
+        assert message in run_padsum("member", "add", "output", "--offline", *options, expected_exit_code=2).stderr
+    assert "hospital IDs [3]" in run_padsum("member", "add", "output", "--offline", "--returning", 3).stdout
+    run_padsum("member", "add", "output", "--offline", "--new-site")
     run_padsum("member", "add", "output", "--offline", "--set", "learning.former_hospital_ids=[]")
-    configs = [load_hospital_config(tmp_path / "output" / f"hospital-{index}") for index in (13, 14)]
-    assert [config.learning.former_hospital_ids for config in configs] == [(3,), ()]
+    configs = [load_hospital_config(tmp_path / "output" / f"hospital-{index}") for index in (13, 14, 15)]
+    assert [config.learning.former_hospital_ids for config in configs] == [(3,), (), ()]

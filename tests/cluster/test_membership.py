@@ -71,7 +71,7 @@ def test_removed_hospital_is_locked_out(cluster):
 def test_outdated_copy_of_the_authority_is_refused(cluster, tmp_path):
     for name in ("authority", "operator-admin"):
         shutil.copytree(cluster.directory / name, tmp_path / name)
-    run_padsum("member", "add", cluster.directory, "--offline")
+    run_padsum("member", "add", cluster.directory, "--offline", "--new-site")
     for _ in range(2):
         run_padsum("member", "publish", cluster.directory)
     assert "use the latest copy" in run_padsum("member", "add", tmp_path, expected_exit_code=1).stderr

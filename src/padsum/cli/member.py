@@ -34,6 +34,11 @@ def add_member(
         list[str] | None,
         typer.Option("--set", metavar="KEY=VALUE", help="Another key of the node's table, such as key_device."),
     ] = None,
+    returning_ids: Annotated[
+        list[int] | None,
+        typer.Option("--returning", metavar="ID", help="An earlier ID of this site, whose spent budget it keeps."),
+    ] = None,
+    is_new_site: Annotated[bool, typer.Option("--new-site", help="This site is none of the removed ones.")] = False,
     is_aggregator: Annotated[bool, typer.Option("--aggregator", help="Add an aggregator node instead.")] = False,
     address: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="The aggregator's address. Default: a free loopback port.")
@@ -49,6 +54,8 @@ def add_member(
 
     if is_aggregator and (name or data_path):
         raise ConfigError("--name and --data apply to a hospital, not to --aggregator")
+    if is_new_site + bool(returning_ids) + is_aggregator > 1:
+        raise ConfigError("--new-site, --returning and --aggregator exclude each other")
     if address and not is_aggregator:
         raise ConfigError(f"--address={address} needs --aggregator, because a hospital only dials out")
     overrides, authority = parse_overrides(assignments or ()), open_authority(directory, is_offline=offline)
@@ -59,10 +66,18 @@ def add_member(
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
         learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
-        # Any removed hospital may be this site, whose patients would otherwise get a new lifetime budget.
-        learning["former_hospital_ids"] = sorted(authority.read_roster().roster.removed_ids)
+        learning["former_hospital_ids"] = sorted(set(returning_ids or ()))
         table = {"name": name, "request": request_path, "learning": learning}
         spec = convert_table(keep_site_paths(merge_tables(table, overrides)), HospitalSpec, "member add")
+        roster = authority.read_roster().roster
+        if unknown_ids := [key for key in returning_ids or () if not 0 <= key < roster.next_hospital_id]:
+            raise ConfigError(f"--returning={unknown_ids[0]} has never been a hospital ID of this federation")
+        is_declared = is_new_site or returning_ids or "former_hospital_ids" in overrides.get("learning", {})
+        if roster.removed_ids and not is_declared:
+            raise ConfigError(
+                f"the hospital IDs {sorted(roster.removed_ids)} were removed; pass --returning ID for each that was "
+                "this site, so that its patients get no second lifetime privacy budget, or else --new-site"
+            )
     with run_addition(authority):
         config = find_addition(authority, spec) or (
             add_hospital(authority, spec) if isinstance(spec, HospitalSpec) else add_aggregator(authority, spec)
@@ -70,11 +85,7 @@ def add_member(
         bundle_directory = directory / config.name
         print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {bundle_directory}.")
         if isinstance(spec, HospitalSpec) and spec.learning and (former_ids := spec.learning.former_hospital_ids):
-            print(
-                f"Its lifetime privacy budget is charged for the removed IDs {list(former_ids)}, and with another data "
-                "set than theirs it refuses a job that has read them. Before you hand out the bundle, delete those "
-                "that were other sites from learning.former_hospital_ids in its node.toml."
-            )
+            print(f"Its lifetime privacy budget includes what the hospital IDs {list(former_ids)} have spent.")
         _print_fingerprints(config, spec.request)
         if not offline:
             publish_members(directory)
