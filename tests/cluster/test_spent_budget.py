@@ -31,6 +31,21 @@ def get_site_status(bundle_directory):
     return json.loads(run_padsum("status", bundle_directory, "--json", expected_exit_code=None).stdout)
 
 
+def test_stopped_job_that_all_have_refused_leaves_no_problem_and_no_cost(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        cluster.wait_for_rounds()
+        run_padsum("job", "stop", cluster.directory, "--yes")
+        run_padsum("job", "start", cluster.directory, "--set=privacy.enabled=false", "--set=parameter_count=1000")
+        cluster.wait_for_status(lambda status: all("weaker" in item.problem for item in status.hospitals), "all refuse")
+        run_padsum("site", "refuse", cluster.directory / "hospital-0")
+        cluster.wait_for_status(lambda status: status.hospitals[0].state == "refused", "the site's refusal arrives")
+        run_padsum("job", "stop", cluster.directory, "--yes")
+        status = cluster.wait_for_status(lambda status: not status.health.problems, "the status has no problem")
+        assert (
+            status.closed_round_count == get_site_status(cluster.directory / "hospital-1")["unprotected_job_count"] == 0
+        )
+
+
 def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp_path):
     def read_account(hospital_id):
         return PrivacyLedger(directory / f"hospital-{hospital_id}/data" / LEDGER_NAME).get_account(ended.job_id)

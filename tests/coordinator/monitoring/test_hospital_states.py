@@ -1,5 +1,6 @@
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
-from padsum.protocol.messages import Status
+from padsum.learning.privacy.accounting import compute_cost_limit
+from padsum.protocol.messages import BudgetReport, Status
 from tests.protocol.leader.test_machine import create_hello, create_leader
 from tests.protocol.leader.test_planning import CheckingScript
 
@@ -22,6 +23,14 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     assert list_states(60.0)[2:5] == ["disconnected", "left", "silent"]
     leader.timing.silent_since[4] = 59.5
     assert list_states(60.0)[4] != "silent"
+
+
+def test_paused_site_has_no_budget_problem_and_its_lifetime_epsilon_is_at_its_own_delta():
+    leader, budget = create_leader(), BudgetReport(compute_cost_limit(32, 1e-7), 1e-7)
+    leader.handle_hello(0, create_hello(is_confirmed=True), 0.0)
+    leader.handle_message(0, Status(0, "", False, abstention="paused", weight=0.35, budget=budget), 0.0)
+    hospital = describe_hospitals(leader, 0.0)[0]
+    assert (hospital.problem, hospital.remaining_epsilon) == ("", 32)
 
 
 def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):

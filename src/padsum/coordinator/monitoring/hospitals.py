@@ -53,6 +53,10 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
     abstention = leader.sessions.abstentions.get(member.member_id)
     shortfall = leader.sessions.policy_shortfalls.get(member.member_id)
     is_finished = leader.history is None or leader.history.model.is_finished
+    has_ended = is_finished or leader.state.job_status == "stopped"
+    if leader.state.job_status == "stopped" and abstention in ("refused", "awaiting approval"):
+        # Neither decision applies to the next job.
+        abstention = None
     if abstention == "left":
         state = "left"
     elif session is None:
@@ -74,8 +78,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         penalty and penalty.reason,
         report and report.problem,
     ]
-    has_ended = is_finished or leader.state.job_status == "stopped"
-    if report is not None and not has_ended and not can_afford_limit(report.weight, leader.planner.weight_limit):
+    if report and not (has_ended or abstention) and not can_afford_limit(report.weight, leader.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
     lag_count = 0 if report is None else leader.state.ended_round_id - report.ended_round_id
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:

@@ -91,7 +91,7 @@ function listJobFigures({ status, job_state, evaluations }) {
     ["Validation AUC", auc, aucDetail ?? "no evaluation yet"],
     privacy.enabled
       ? ["Privacy spent (ε)", `${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
-      : ["Privacy spent (ε)", "unlimited", "differential privacy is off"],
+      : ["Privacy spent (ε)", status.closed_round_count ? "unlimited" : "none", "differential privacy is off"],
   ];
 }
 
