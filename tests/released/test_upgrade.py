@@ -16,7 +16,7 @@ from padsum.api import fetch_model
 from padsum.api.calls import call_coordinators, read_results
 from padsum.config.nodes import NodeConfig, list_listen_addresses, load_hospital_config, load_node_config
 from padsum.launcher.cluster import list_daemon_names
-from padsum.learning.privacy.ledger import LEDGER_NAME
+from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.weights import load_weights, serialize_weights
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.ports import PortAllocator
@@ -24,6 +24,7 @@ from padsum.operations.results import fetch_weights, serialize_aggregate
 from padsum.transport.framing import PROTOCOL_VERSION
 from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
 from tests.support.cluster import run_padsum
+from tests.support.costs import continue_job
 from tests.support.waiting import wait_until
 
 UPGRADE_OPTIONS = ("--one-image-per-patient", "--uncertain", "missing", "--blank", "missing")
@@ -182,8 +183,8 @@ def nodes(recording, tmp_path):
 
 
 def assert_no_cost_fell(old_costs, federation_directory):
-    costs = read_ledger_costs(federation_directory)
-    assert [key for key, old_cost in old_costs.items() if costs[key] < old_cost] == []
+    ledgers = {path: PrivacyLedger(path) for path in federation_directory.glob(f"hospital-*/data/{LEDGER_NAME}")}
+    assert [key for key, old_cost in old_costs.items() if ledgers[key[0]].get_job_cost(*key[1:]) < old_cost] == []
 
 
 def check_stored_data(recording, source_directory):
@@ -201,6 +202,19 @@ def check_stored_data(recording, source_directory):
     assert_no_cost_fell(recording.costs, recording.release.directory / "federation")
 
 
+def continue_ended_job(nodes):
+    """Run the commands that `padsum job resume` prints. Return the status once rounds run."""
+    status = nodes.wait_for_status(
+        lambda status: sum(item["state"] == "idle" for item in status["hospitals"]) >= 11, "the sites have followed"
+    )
+    assert status["job_status"] == "stopped"
+    outputs = [run_padsum("job", name, nodes.directory, expected_exit_code=1).stderr for name in ("update", "resume")]
+    assert len({output.splitlines()[-1] for output in outputs}) == 1
+    continue_job(outputs[0], nodes.directory.parent)
+    expected_count = status["saved_round_count"] + 3
+    return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
+
+
 def upgrade_all_but_one_site(recording, nodes):
     """Follow the changelog until rounds run without LATE_NAME."""
     directory = recording.release.directory
@@ -208,9 +222,6 @@ def upgrade_all_but_one_site(recording, nodes):
     nodes.start([LATE_NAME], is_release=True)
     run_padsum("install-etcd")
     nodes.start([name for name in nodes.names if name not in hospital_names])
-    nodes.wait_for_status(lambda status: not status["replication"]["waiting_for"], "a leader is elected")
-    run_padsum("job", "update", nodes.directory)
-    run_padsum("job", "resume", nodes.directory)
     if recording.release.commit == FIRST_COMMIT:
         # Site 0 has lost its source files, and the others repeat their import.
         for name, dataset_name in (("hospital-0", "dataset-0"), (LATE_NAME, "dataset-late")):
@@ -222,8 +233,7 @@ def upgrade_all_but_one_site(recording, nodes):
         import_options = ["--output", directory / "dataset", "--one-image-per-patient", "--workers", 1]
         run_padsum("data", "import", directory / "images", *import_options)
     nodes.start([name for name in hospital_names if name != LATE_NAME])
-    expected_count = recording.status["saved_round_count"] + 3
-    return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
+    return continue_ended_job(nodes)
 
 
 def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path):
@@ -244,13 +254,15 @@ def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path
     check_stored_data(recording, federation_directory)
     run_padsum("job", "wait", federation_directory, "--timeout", 400)
     status = nodes.wait_for_status(lambda status: status["job"], "the leader answers")
-    assert status["job"]["round_count"] == UNFINISHED_ROUND_COUNT
+    assert recording.status["job"]["round_count"] + status["job"]["round_count"] == UNFINISHED_ROUND_COUNT
     run_padsum("export", federation_directory, "-o", tmp_path / "model.safetensors")
-    run_padsum("report", federation_directory, "-o", tmp_path / "report.html")
-    costs, job = read_ledger_costs(federation_directory), recording.status["job"]
-    continued_keys = [key for key in recording.costs if key[2] == job["job_id"] and LATE_NAME not in key[0].parts]
-    assert len(continued_keys) >= 2 * 11
-    assert all(recording.costs[key] < costs[key] <= job["budget"] * (1 + 1e-9) for key in continued_keys)
+    ended_number = json.loads(run_padsum("job", "list", federation_directory, "--json").stdout)[-2]["number"]
+    run_padsum("report", federation_directory, "--job", ended_number, "-o", tmp_path / "report.html")
+    run_padsum("export", federation_directory, "--job", ended_number, "-o", tmp_path / "ended.safetensors")
+    job = recording.status["job"]
+    accounts = [PrivacyLedger(path).get_account(job["job_id"]) for path in {key[0] for key in recording.costs}]
+    assert len(accounts) == 12
+    assert all(item.state == "closed" and 0 < item.committed_cost < 0.9 * job["budget"] for item in accounts)
 
     options = ["--data", directory / "dataset", "--set", "rounds=20", "--set", "parameter_count=1200"]
     round_id = nodes.wait_for_status(
@@ -270,7 +282,7 @@ def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path
     if is_first:
         # The release's rounds have revealed the hospitals' statistics, so no result may claim to hide them.
         assert "began with padsum 0.1.0" in (tmp_path / "report.html").read_text()
-        for weights in (fetch_model(backup_directory, round_id=5), load_weights(tmp_path / "model.safetensors")):
+        for weights in (fetch_model(backup_directory, round_id=5), load_weights(tmp_path / "ended.safetensors")):
             assert weights.job.hospital_level == "off"
 
 
@@ -289,22 +301,13 @@ def test_coordinators_of_different_releases_name_the_cause(recording, nodes):
     )
 
 
-def upgrade_sites_before_job(release, nodes, *update_options):
-    """Take the changelog's step 4 and then its step 3. Return the status once rounds run."""
+def upgrade_sites(release, nodes):
     hospital_names = [name for name in nodes.names if name.startswith("hospital")]
     nodes.stop(hospital_names)
     if release.commit == FIRST_COMMIT:
         for path in {load_hospital_config(nodes.directory / name).learning.data for name in hospital_names}:
             run_padsum("data", "upgrade", path, *UPGRADE_OPTIONS)
     nodes.start(hospital_names)
-    status = nodes.wait_for_status(
-        lambda status: sum("`padsum job update`" in (item["problem"] or "") for item in status["hospitals"]) == 12,
-        "every site asks for the job update",
-    )
-    run_padsum("job", "update", nodes.directory, *update_options)
-    run_padsum("job", "resume", nodes.directory)
-    expected_count = status["saved_round_count"] + 3
-    return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
 
 
 def test_upgraded_sites_confirm_the_log_while_a_coordinator_is_down(recording, nodes):
@@ -332,4 +335,5 @@ def test_upgraded_sites_confirm_the_log_while_a_coordinator_is_down(recording, n
     expected_text = "waiting for 2 hospitals of this release or for coordinator 2"
     wait_until(lambda: expected_text in json.dumps(get_status(nodes.directory)), "the log is in doubt")
 
-    upgrade_sites_before_job(release, nodes)
+    upgrade_sites(release, nodes)
+    continue_ended_job(nodes)

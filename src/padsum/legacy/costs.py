@@ -10,7 +10,8 @@ def upgrade_costs(progress: JobProgress, closed_round_count: int = 0) -> dict[st
     """Return the fields of a closed JobCosts by job ID. `closed_round_count` is the log's count for the last job."""
     progress = progress.charge_unsaved_rounds(max(closed_round_count, progress.logged_closed_count))
     costs, bounds = progress.list_logged_costs(), {progress.job_id: progress.get_patient_participation()}
-    costs[progress.job_id] = progress.get_patient_costs(costs[progress.job_id])
+    read_costs = {split: cost for split, cost in costs[progress.job_id].items() if cost or split == "train"}
+    costs[progress.job_id] = progress.get_patient_costs(read_costs)
     if progress.signed_job is not None:
         bounds = progress.signed_job.decode_statement().earlier_participation | bounds
     jobs = {

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from padsum.coordinator.requests import JobInfo, JobStateError
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
@@ -14,7 +14,7 @@ from padsum.operations.client import OperatorClient
 Result = TypeVar("Result")
 
 
-def describe_continuation(directory: Path, job: JobInfo | None) -> str:
+def describe_continuation(directory: Path, job: JobInfo | None, *options: str) -> str:
     """Return the commands that continue `job`, or an empty string if no model of it is known."""
     if job is None or job.planned_round_count is None:
         return ""
@@ -24,7 +24,7 @@ def describe_continuation(directory: Path, job: JobInfo | None) -> str:
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
     return (
         f"To continue job {job.number} from its last model, as a new job with a new privacy budget:\n"
-        f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
+        f"  padsum {shlex.join(export)} && padsum {shlex.join([*start, *options])}"
     )
 
 
@@ -36,7 +36,10 @@ async def change_job(client: OperatorClient, directory: Path, change: Awaitable[
         job = (await client.list_jobs())[-1]
         if job.status != "stopped":
             raise
-        raise JobStateError(f"{error}\n{describe_continuation(directory, job)}") from None
+        # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
+        is_unprotected = (await client.get_progress()).has_record_level_rounds
+        options = [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * is_unprotected
+        raise JobStateError(f"{error}\n{describe_continuation(directory, job, *options)}") from None
 
 
 def read_job_settings(weights_path: Path) -> JobSpec:
