@@ -20,7 +20,8 @@ x-node: &node
   mem_limit: 2g
   memswap_limit: 2g
 x-bundle: &bundle {type: volume, source: state, target: /bundle}
-x-dataset: &dataset {type: volume, source: state, target: /dataset, read_only: true, volume: {subpath: dataset}}
+# Each hospital records its jobs in /dataset/ledgers.
+x-dataset: &dataset {type: volume, source: state, target: /dataset, volume: {subpath: dataset}}
 
 volumes:
   state:

@@ -78,7 +78,12 @@ async def peer(config, monkeypatch):
     keys = mock.Mock(run=wait_forever, close=mock.AsyncMock(), void_round=mock.AsyncMock(), list_problems=list)
     environment = HospitalEnvironment(create_key_client=lambda *_: keys, create_site=Site)
     peer.daemon = asyncio.create_task(
-        run_hospital(config, connect=peer.connect, contributor=mock.Mock(import_id=""), environment=environment)
+        run_hospital(
+            config,
+            connect=peer.connect,
+            contributor=mock.Mock(import_id="", former_hospital_ids=()),
+            environment=environment,
+        )
     )
     await wait_until_async(lambda: peer.messages or peer.daemon.done())
     yield peer

@@ -15,6 +15,8 @@ from padsum.errors import PadsumError, check_format_version
 
 FORMAT_VERSION: Final = 2
 MANIFEST_NAME: Final = "dataset.json"
+# The privacy ledgers that have covered the data set. An import leaves them in place.
+LEDGER_DIRECTORY_NAME: Final = "ledgers"
 MISSING_LABEL: Final = -1
 SPLIT_NAMES: Final = ("train", "validation", "test")
 ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images")

@@ -132,7 +132,9 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         )
     if daemon_state == "running" and daemon.has_unreadable_decisions:
         consent = Consent("paused")
-    totals, ledger = read_totals(config.data_directory), open_ledger(config)
+    totals = read_totals(config.data_directory)
+    # A running daemon has taken over the data set's copies.
+    ledger = open_ledger(config, includes_dataset=daemon_state != "running")
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:
         job_cost = ledger.get_account(job.job_id).spent_cost

@@ -29,7 +29,7 @@ from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
-from padsum.hospital.ledger_copies import open_ledger
+from padsum.hospital.ledger_copies import check_copy_directory, open_ledger
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.client import OperatorClient
@@ -215,6 +215,7 @@ async def _check_etcd_versions(config: OperatorConfig) -> Outcome:
 
 def _check_privacy(config: HospitalConfig) -> Outcome:
     open_ledger(config)  # The daemon does not start with a damaged one.
+    check_copy_directory(config)
     if warning := check_limits(config):
         return "warning", warning
     return "ok", (

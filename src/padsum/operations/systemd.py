@@ -1,11 +1,13 @@
 """systemd units for the daemons."""
 
+import json
 import re
 from collections.abc import Sequence
 from pathlib import Path
 
-from padsum.config.nodes import NodeConfig, list_listen_addresses
+from padsum.config.nodes import HospitalConfig, NodeConfig, list_listen_addresses
 from padsum.errors import ConfigError
+from padsum.hospital.ledger_copies import get_copy_directory
 
 INSTALL_DIRECTORY = Path("/var/lib/padsum")
 DEFAULT_COMMAND = ("/opt/padsum/bin/padsum",)
@@ -69,6 +71,7 @@ MemorySwapMax=0
 UMask=0077
 ProtectSystem=strict
 ReadWritePaths={" ".join(writable_paths)}
+{_build_ledger_directive(config)}\
 ProtectHome=read-only
 PrivateTmp=true
 {_SERVER_DIRECTIVES if list_listen_addresses(config) else _HOSPITAL_DIRECTIVES}\
@@ -95,6 +98,14 @@ SystemCallErrorNumber=EPERM
 [Install]
 WantedBy=multi-user.target
 """
+
+
+def _build_ledger_directive(config: NodeConfig) -> str:
+    """A data set may have any path, so it is quoted. The prefix "-" lets the unit start while it is missing."""
+    directory = get_copy_directory(config) if isinstance(config, HospitalConfig) else None
+    if directory is None or directory.resolve().is_relative_to(config.bundle_directory.resolve()):
+        return ""
+    return f"ReadWritePaths={json.dumps(f'-{directory.resolve()}', ensure_ascii=False).replace('%', '%%')}\n"
 
 
 def list_external_directories(config: NodeConfig) -> list[Path]:

@@ -62,7 +62,7 @@ class PatientRecord:
             has_same_ids = 2 * len(self._removed_rows) < len(old_rows)
             if self._change == "unknown" and self._has_same_fractions and dataset.split_fractions and has_same_ids:
                 self._change = "kept"
-        self._bound_job_id: str | None = None
+        self._bound_job_ids: set[str] = set()
 
     def get_change(self, job_id: str) -> PatientChange:
         """Return the change since `job_id` last read the data. Only the latest job's rows can be compared."""
@@ -80,7 +80,7 @@ class PatientRecord:
 
         An earlier job that has read several imports stays limited to those, since their removed rows are not stored.
         """
-        if job_id == self._bound_job_id or (job_id != self._stored.job_id and len(self.get_import_ids(job_id)) > 1):
+        if job_id in self._bound_job_ids or (job_id != self._stored.job_id and len(self.get_import_ids(job_id)) > 1):
             return
         removed_rows = self._removed_rows if job_id == self._stored.job_id else self._rows[:0]
         import_ids = tuple(dict.fromkeys((*self.get_import_ids(job_id), self._import_id)))
@@ -94,7 +94,8 @@ class PatientRecord:
             stored = replace(stored, split_fractions=None)
         if stored != self._stored:
             write_durably(self._path, encode_with_checksum(stored, msgspec.msgpack))
-        self._stored, self._removed_rows, self._change, self._bound_job_id = stored, removed_rows, "kept", job_id
+        self._stored, self._removed_rows, self._change = stored, removed_rows, "kept"
+        self._bound_job_ids.add(job_id)
 
 
 def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
