@@ -33,8 +33,13 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not hold the latest rounds."}
+      - alert: PadsumReplicaLagging
+        expr: padsum_replica_fault{cause="lag"} == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} lacks committed entries; see `padsum status`."}
       - alert: PadsumReplicaDegraded
-        expr: padsum_replica_fault == 1
+        expr: padsum_replica_fault{cause!="lag"} == 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The {{ $labels.cause }} of {{ $labels.instance }} is clearly worse than the others'."}

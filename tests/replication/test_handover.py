@@ -46,9 +46,10 @@ def slow_down_link(replica):
 
 
 async def wait_for_fault(cluster, observer_id, replica_id):
-    return await wait_until_async(
-        lambda: cluster.replicas[observer_id].get_status().replicas[replica_id].fault, "the status named a fault"
+    faults = await wait_until_async(
+        lambda: cluster.replicas[observer_id].get_status().replicas[replica_id].faults, "the status named a fault"
     )
+    return faults[0]
 
 
 async def test_handover_waits_for_the_active_round_and_carries_the_memory(cluster):

@@ -1,17 +1,36 @@
 """The comparison of replicas."""
 
-import pytest
+from types import SimpleNamespace
 
+import pytest
+from msgspec.structs import replace
+
+from padsum.operations.maintenance import restart_coordinators
 from padsum.replication.disk import Disk
-from padsum.replication.health import FAULT_DELAY_S, FaultTracker, WriteTimer, find_fault
+from padsum.replication.errors import ReplicationError
+from padsum.replication.health import (
+    FAULT_DELAY_S,
+    MAX_LAG_SAMPLE_COUNT,
+    FaultTracker,
+    LagMeter,
+    WriteTimer,
+    find_faults,
+)
 from padsum.replication.machine.recovery import describe_disk_wait
 from padsum.replication.messages import Degradation, LocalState, ReplicaHealthReport, Report
+from tests.support.statuses import create_status
 
 
 def build_health(write_s=0.004, max_write_s=None, client_count=40, **fields):
     return ReplicaHealthReport(
         write_latency_s=write_s, max_write_latency_s=max_write_s or write_s, client_count=client_count, **fields
     )
+
+
+def track_faults(own, other):
+    tracker = FaultTracker()
+    tracker.observe_faults(find_faults(own, [other], min_client_count=14, failure_timeout_s=2.0), FAULT_DELAY_S)
+    return tracker
 
 
 @pytest.mark.parametrize(
@@ -42,10 +61,10 @@ def build_health(write_s=0.004, max_write_s=None, client_count=40, **fields):
     ],
 )
 def test_replica_is_degraded_only_beside_a_clearly_better_one(own, other, expected):
-    degradation, fault = find_fault(own, [other], min_client_count=14)
+    tracker = track_faults(own, other)
 
-    assert degradation == expected
-    assert (fault is None) == (expected == Degradation.NONE)
+    assert tracker.degradation == expected
+    assert (not tracker.faults) == (expected == Degradation.NONE)
 
 
 def test_stall_of_the_process_is_no_silence_of_etcd():
@@ -54,7 +73,8 @@ def test_stall_of_the_process_is_no_silence_of_etcd():
     def run_ticks(count):
         for _ in range(count):
             tracker.observe_etcd(20.0, 0.1)
-            tracker.compare_replicas(build_health(etcd_silence_s=tracker.etcd_silence_s), [build_health()], 14, 0.1)
+            own = build_health(etcd_silence_s=tracker.etcd_silence_s)
+            tracker.observe_faults(find_faults(own, [build_health()], 14, 2.0), 0.1)
         return tracker.degradation
 
     assert run_ticks(round(FAULT_DELAY_S / 0.1)) == Degradation.NONE
@@ -83,8 +103,46 @@ def test_write_in_progress_raises_the_write_latency(monkeypatch):
     assert latencies == [(5.0, 5.0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the most harmful fault is reported")
-def test_route_fault_does_not_hide_a_failed_etcd_member():
-    _, fault = find_fault(build_health(client_count=0, etcd_silence_s=3.0), [build_health()], min_client_count=14)
+@pytest.mark.parametrize(
+    ("fields", "expected_text"), [({"etcd_silence_s": 3.0}, "its etcd member"), ({"lag_s": 60.0}, "60 s behind")]
+)
+async def test_route_fault_hides_no_other_fault_from_a_rolling_restart(fields, expected_text):
+    async def get_replica_statuses():
+        return {key: replace(replication, coordinator_id=key, replicas=replicas) for key in range(3)}
 
-    assert "etcd" in fault.detail
+    faults = track_faults(build_health(client_count=0, **fields), build_health()).faults
+    replication = create_status().replication
+    replicas = (*replication.replicas[:2], replace(replication.replicas[2], faults=tuple(faults.values())))
+    client = SimpleNamespace(coordinators=range(3), get_replica_statuses=get_replica_statuses)
+
+    assert next(iter(faults)) == "route"
+    with pytest.raises(ReplicationError, match=f"coordinator-2: .*{expected_text}"):
+        await restart_coordinators(client, print, timeout_s=0)
+
+
+def measure_lag(ticks):
+    meter = LagMeter()
+    for commit_index, head_index in ticks:
+        meter.handle_tick(commit_index, head_index, 1.0)
+    return meter.entry_count, meter.lag_s
+
+
+@pytest.mark.parametrize(
+    ("ticks", "expected"),
+    [
+        pytest.param([(5, 5)] * 100, (0, 0), id="idle"),
+        pytest.param([(5, 6)] * 101, (1, 100), id="one missed commit"),
+        pytest.param([(index, index + 1) for index in range(100)], (1, 0), id="always one commit in flight"),
+        pytest.param([(max(index - 30, 0), index) for index in range(100)], (30, 29), id="constant delay"),
+        pytest.param([(5, 9)] * 10 + [(5, None)] * 10, (4, 19), id="election"),
+        pytest.param([(5, 9)] * 10 + [(5, 5)], (0, 0), id="forced recovery"),
+        pytest.param([(5, 9)] * 10 + [(9, 9)], (0, 0), id="caught up"),
+    ],
+)
+def test_lag_is_the_age_of_the_oldest_missing_commit(ticks, expected):
+    assert measure_lag(ticks) == expected
+
+
+def test_lag_keeps_growing_past_the_limit_of_samples():
+    count = 2 * MAX_LAG_SAMPLE_COUNT
+    assert measure_lag((0, index + 1) for index in range(count)) == (count, count - 1)

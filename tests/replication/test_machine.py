@@ -108,7 +108,7 @@ def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout
     assert machine.view.own.generation == generation
 
 
-def test_leader_whose_hung_disk_blocks_the_commits_yields_without_waiting_for_its_work(monkeypatch):
+def test_leader_whose_hung_disk_blocks_the_commits_resigns_without_waiting_for_its_work(monkeypatch):
     machine = start_with_slow_leader().nodes[0].machine
     monkeypatch.setattr("padsum.replication.machine.leader.MAX_UNSTORED_COUNT", 1)
     own, *peers = machine.view.reports
@@ -116,6 +116,6 @@ def test_leader_whose_hung_disk_blocks_the_commits_yields_without_waiting_for_it
     machine.leader.handover.start(1, 600.0)
 
     machine.poll(observation, 0.0)
-    assert not machine.view.own.is_yielding
+    assert machine.view.own.is_leader
     machine.poll(observation, observation.failure_timeout_s)
-    assert machine.view.own.is_yielding
+    assert not machine.view.own.is_leader

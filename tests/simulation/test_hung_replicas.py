@@ -209,16 +209,7 @@ def test_stopping_leader_hands_over_although_its_first_successor_stops_too():
     simulation.run(run_faults)
 
 
-@pytest.mark.parametrize(
-    "stops_follower",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(reason="an exclusion awaits the leader's disk", strict=True, raises=AssertionError),
-        ),
-    ],
-)
+@pytest.mark.parametrize("stops_follower", [False, True])
 def test_rounds_continue_on_three_of_five_coordinators_if_the_leaders_disk_hangs(stops_follower):
     def run_faults(simulation):
         leader, *_, follower = run_until_healthy(simulation)

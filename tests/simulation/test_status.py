@@ -1,9 +1,12 @@
+import asyncio
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 
 from padsum.coordinator.requests import GetStatus
+from padsum.dashboard.metrics import render_metrics
+from padsum.replication.errors import ReplicationError
 from tests.simulation.retention import find_blob_name
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 
@@ -38,6 +41,64 @@ def test_leader_with_a_slow_disk_reports_its_committed_rounds():
 
     [simulation] = create_simulations("striped", 1)
     simulation.run(run_faults)
+
+
+def list_causes(simulation, leader, machine):
+    return [item.cause for item in read_status(simulation, leader).health.problems if item.subject == machine.name]
+
+
+@pytest.mark.parametrize("is_refused", [True, False], ids=["refused", "dropped"])
+def test_follower_that_cannot_be_dialed_is_named_and_fetches_the_commits(monkeypatch, is_refused):
+    def run_faults(simulation):
+        async def connect_unless_blocked(process, create_protocol, host):
+            if process.machine in others and host == blocked.name:
+                await asyncio.sleep(0 if is_refused else 5)
+                raise ConnectionRefusedError
+            return await connect(process, create_protocol, host)
+
+        (*others, blocked), connect = run_until_healthy(simulation), simulation.network.connect
+        leader = others[0]
+        with monkeypatch.context() as patch:
+            patch.setattr(simulation.network, "connect", connect_unless_blocked)
+            for machine in others:
+                peer = machine.coordinator.replica._peers.by_id[blocked.node_id]
+                machine.process.call_soon(peer.control.close)
+                machine.process.call_soon(peer.transfer.close)
+            simulation.timeline.run_until(simulation.timeline.now + 10)
+            for _ in range(3):
+                state = leader.coordinator.replica.state
+                simulation.timeline.run_until(simulation.timeline.now + 4)
+                assert leader.coordinator.replica.state.index > state.index
+                assert blocked.coordinator.replica.state.index >= state.index
+                assert find_blob_name(blocked.disk, state.version_entry.body.aggregate_digest)
+                assert list_causes(simulation, leader, blocked) == ["coordinator_dial"]
+        run_until(simulation, lambda: not list_causes(simulation, leader, blocked))
+
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+def test_follower_that_stores_nothing_for_an_unknown_cause_is_named_until_it_has_caught_up(monkeypatch):
+    async def refuse_records(*_, **__):
+        raise ReplicationError("an error that no health check knows")
+
+    def run_faults(simulation):
+        leader, _, lagging = run_until_healthy(simulation)
+        with monkeypatch.context() as patch:
+            patch.setattr(lagging.coordinator.replica._store, "append_records", refuse_records)
+            run_until(simulation, lambda: list_causes(simulation, leader, lagging), 10.0)
+            resume_rounds = leader.quiesce_rounds()
+            for _ in range(20):
+                simulation.timeline.run_until(simulation.timeline.now + 0.7)
+                assert list_causes(simulation, leader, lagging) == ["coordinator_lag"]
+            status = read_status(simulation, lagging)
+            entry_count = leader.coordinator.replica.state.index - status.replication.commit_index
+            metrics = render_metrics(status).decode()
+            assert f"padsum_replica_lag_entries {entry_count}.0" in metrics
+            assert 'padsum_replica_fault{cause="lag"} 1' in metrics
+        run_until(simulation, lambda: not list_causes(simulation, leader, lagging))
+        resume_rounds()
+
+    create_simulations("striped", 1)[0].run(run_faults)
 
 
 def lose_checkpoint_everywhere(simulation):

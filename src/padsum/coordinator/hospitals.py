@@ -163,7 +163,7 @@ class HospitalConnections:
                 elapsed_s = 0.0
                 self._send_link_states()
                 self._replica.client_count = self.count_hospitals()
-                self.service.aggregator.is_degraded = self._replica.fault == "link"
+                self.service.aggregator.is_degraded = self._replica.is_link_slow
 
     def _send_link_states(self) -> None:
         self._needs_witnesses = self._replica.needs_witnesses

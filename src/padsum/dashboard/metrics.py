@@ -52,8 +52,10 @@ def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_gauge("is_leader", "1 while this coordinator runs the rounds.", status.is_leader)
     yield _create_labelled_gauge("replica_state", "1 for this replica's state.", "state", {own.state: 1})
     yield _create_gauge("disk_free_bytes", "Free space under the data directory.", own.free_bytes)
-    faults = {cause: own.fault is not None and own.fault.cause == cause for cause in get_args(FaultCause)}
+    faults = {cause: any(fault.cause == cause for fault in own.faults) for cause in get_args(FaultCause)}
     yield _create_labelled_gauge("replica_fault", "1 for what makes this replica worse than another.", "cause", faults)
+    yield _create_gauge("replica_lag_entries", "Committed entries that this replica lacks.", own.health.lag_entry_count)
+    yield _create_gauge("replica_lag_seconds", "For how long it has lacked the first of them.", own.health.lag_s)
     yield _create_gauge("disk_write_seconds", "Median duration of recent durable writes.", own.health.write_latency_s)
     yield _create_gauge("reached_hospitals", "Hospitals that reach this coordinator.", own.health.client_count)
     if (rate := own.health.transfer_bytes_per_s) is not None:

@@ -142,9 +142,9 @@ async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnat
 def _find_unhealthy(client: OperatorClient, statuses: ReplicaStatuses) -> str | None:
     states = dict.fromkeys(client.coordinators, "unreachable")
     for replica_id, status in statuses.items():
-        # Only a failed etcd member reduces a quorum. The other faults mean that a coordinator is slower than another.
-        fault = status.own_replica.fault
-        states[replica_id] = fault.detail if fault is not None and fault.cause == "etcd" else status.own_replica.state
+        # Only these faults reduce a quorum. The others mean that a coordinator is slower than another.
+        details = [fault.detail for fault in status.own_replica.faults if fault.cause in ("etcd", "lag")]
+        states[replica_id] = "; ".join(details) or status.own_replica.state
     problems = [
         f"coordinator-{replica_id}: {state}"
         for replica_id, state in states.items()

@@ -1,7 +1,6 @@
 """Runs a ReplicaMachine on the store, the peers' connections and etcd."""
 
 import asyncio
-import contextlib
 import itertools
 import logging
 from abc import ABC, abstractmethod
@@ -20,7 +19,7 @@ from padsum.replication.errors import BlobUnavailableError, ReplicationError
 from padsum.replication.etcd.log import TransactionRunner, acquire_term, advance_head
 from padsum.replication.etcd.membership import EtcdMembership
 from padsum.replication.etcd.transactions import TransactionRouter
-from padsum.replication.health import FaultTracker, WriteTimer
+from padsum.replication.health import FaultTracker, LagMeter, WriteTimer
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
@@ -30,7 +29,7 @@ from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import FetchSegment, Heartbeat, Lineage, LocalState, ReplicaHealthReport, ReplicaStatus
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
-from padsum.replication.records import EntryT, LogFormat, StateT
+from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, StateT
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
 from padsum.replication.unconfirmed import find_incomplete_index
@@ -61,7 +60,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
         directory = config.data_directory / REPLICA_DIRECTORY_NAME
-        self._write_timer, self._faults = WriteTimer(environment.disk), FaultTracker()
+        self._write_timer, self._lag_meter, self._faults = WriteTimer(environment.disk), LagMeter(), FaultTracker()
         self._store: ReplicaStore[EntryT, StateT] = ReplicaStore(
             directory, log_format, observer, self._write_timer.disk
         )
@@ -112,6 +111,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
             busy_share=self._faults.busy_share,
             stall_s=self._peers.stall_s,
             is_gaining_clients=self._faults.is_gaining_clients,
+            lag_entry_count=self._lag_meter.entry_count,
+            lag_s=self._lag_meter.lag_s,
         )
 
     def _advance_machine(self) -> None:
@@ -285,10 +286,12 @@ class Driver(ABC, Generic[EntryT, StateT]):
         try:
             for peer in self._peers.get_live_peers():
                 if store.has_cut_entries and store.head_state.index == last_index:
-                    with contextlib.suppress(PadsumError, TimeoutError):
+                    try:
                         async with asyncio.timeout(SEGMENT_FETCH_TIMEOUT_S):
                             data = await peer.call(request, bytes)
-                        await store.restore_end(data)
+                    except (PadsumError, TimeoutError):
+                        continue
+                    await store.restore_end(data)
         finally:
             if store.head_state.index != last_index:
                 logger.warning("a peer has supplied the damaged entries after index=%d", last_index)
@@ -319,7 +322,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
         if own.is_leader and own.local.committed == own.local.last:
             self._idle_commit_index = own.local.committed.index
         local = own.local.is_writable, own.local.has_space, own.local.is_etcd_running, own.local.etcd_member_id
-        state = replace(own, local=LocalState(), echoes=()), local, self._idle_commit_index
+        role = replace(own, local=LocalState(), echoes=(), head=LogPosition(), head_ballot=Ballot())
+        state = role, local, self._idle_commit_index
         if state != self._broadcast_state:
             self._broadcast_state = state
             self._peers.broadcast_heartbeat()
@@ -361,9 +365,10 @@ class Driver(ABC, Generic[EntryT, StateT]):
             damaged_file_count=damaged_blob_count + len(store.damaged_segments),
             incarnation=own.incarnation[0],
             duplicated_ids=self._peers.list_duplicated_ids(),
-            problem=store.write_error or etcd.failure,
+            undialable_ids=tuple(peer.replica_id for peer in self._peers.get_live_peers() if not peer.is_answering),
+            problem=store.write_error or store.read_error or etcd.failure,
             health=self._measure_health(),
-            fault=self._faults.fault,
+            faults=tuple(self._faults.faults.values()),
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
         return Heartbeat(report, next(self._heartbeat_sequence), store.pruned_index, status)

@@ -6,12 +6,12 @@ Replicas are compared with each other and never with a constant: if all are slow
 import dataclasses
 import statistics
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from padsum.clock import get_monotonic_time
 from padsum.replication.disk import Disk
-from padsum.replication.messages import Degradation, Fault, ReplicaHealthReport
+from padsum.replication.messages import Degradation, Fault, FaultCause, ReplicaHealthReport
 
 # A replica is clearly worse than another if it takes this many times as long.
 SLOWDOWN_FACTOR = 3.0
@@ -26,6 +26,9 @@ BUSY_DELAY_FACTOR = 10
 SETTLING_TIME_S = 10.0
 WRITE_SAMPLE_COUNT = 5
 FAULT_DELAY_S = 3.0
+# A replica lags once it has lacked a commit for this many failure timeouts. It fetches the commit after one.
+LAG_TIMEOUT_FACTOR = 2
+MAX_LAG_SAMPLE_COUNT = 10_000
 
 
 class WriteTimer:
@@ -56,52 +59,78 @@ class WriteTimer:
         return write_timed
 
 
+class LagMeter:
+    """Measures for how long this replica has lacked a commit. It counts ticks, so a pause of the process adds none."""
+
+    def __init__(self) -> None:
+        self.entry_count, self.lag_s = 0, 0.0
+        self._time_s = 0.0
+        # (head index, time) for each tick at which the leader's head had advanced, until this replica reaches it.
+        self._heads: deque[tuple[int, float]] = deque()
+
+    def handle_tick(self, commit_index: int, head_index: int | None, tick_s: float) -> None:
+        """`head_index` is None without a leader. It can fall in a forced recovery."""
+        heads = self._heads
+        self._time_s += tick_s
+        if head_index is not None:
+            while heads and (heads[-1][0] > head_index or len(heads) >= MAX_LAG_SAMPLE_COUNT):
+                heads.pop()
+            if not heads or heads[-1][0] < head_index:
+                heads.append((head_index, self._time_s))
+        while heads and heads[0][0] <= commit_index:
+            heads.popleft()
+        self.entry_count, self.lag_s = (heads[-1][0] - commit_index, self._time_s - heads[0][1]) if heads else (0, 0.0)
+
+
 def _compute_write_margin_s(own: ReplicaHealthReport) -> float:
     """A writing thread's waits for the process grow with busy time / idle time, as in any queue, and with stalls."""
     factor = min(max(own.busy_share / max(1 - own.busy_share, 1e-3), 1), BUSY_DELAY_FACTOR)
     return max(factor * MIN_WRITE_DELAY_S, 2 * own.stall_s)
 
 
-def find_fault(
-    own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int
-) -> tuple[Degradation, Fault | None]:
-    """Return the most harmful respect in which `own` is clearly worse than one of `others`."""
+def find_faults(
+    own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int, failure_timeout_s: float
+) -> Iterator[tuple[Degradation, Fault]]:
+    """Yield every respect in which `own` is clearly worse than one of `others`, the most harmful first."""
     if not others:
-        return Degradation.NONE, None
+        return
     max_client_count = max(other.client_count for other in others)
     route = Fault("route", f"it reaches {own.client_count} hospitals, and another coordinator {max_client_count}")
+    is_busy = own.busy_share > MAX_BUSY_SHARE
     # A slow link also drops clients.
     if own.is_link_slow:
         rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
         own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
-        return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
-    is_busy = own.busy_share > MAX_BUSY_SHARE
-    if not (is_busy or own.is_gaining_clients):
+        yield Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
+    elif not (is_busy or own.is_gaining_clients):
         if own.client_count < min_client_count <= max_client_count:
-            return Degradation.NO_ROUTE, route
-        if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
-            return Degradation.ROUTE, route
+            yield Degradation.NO_ROUTE, route
+        elif own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
+            yield Degradation.ROUTE, route
     factor, best_silence_s = BUSY_DELAY_FACTOR if is_busy else 1, min(other.etcd_silence_s for other in others)
     if own.etcd_silence_s > factor * MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * best_silence_s:
-        return Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
+        yield Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
     # The other's longest write counts, so that disks which slow down together never look different.
     best_s = min((other.max_write_latency_s for other in others if other.write_latency_s), default=None)
     if best_s is not None and own.write_latency_s > _compute_write_margin_s(own) + SLOWDOWN_FACTOR * best_s:
         detail = f"a write takes {own.write_latency_s * 1000:.0f} ms, and at another coordinator {best_s * 1000:.0f} ms"
-        return Degradation.DISK, Fault("disk", detail)
-    return Degradation.NONE, None
+        yield Degradation.DISK, Fault("disk", detail)
+    # This covers every cause. It needs no handover: a leader resigns once its own lag blocks a commit.
+    if own.lag_s > LAG_TIMEOUT_FACTOR * failure_timeout_s:
+        detail = f"it is {own.lag_s:.0f} s behind, and lacks {own.lag_entry_count} of the committed entries"
+        yield Degradation.NONE, Fault("lag", detail)
 
 
 class FaultTracker:
-    """`degradation` and `fault` are set once a comparison has held for FAULT_DELAY_S.
+    """`faults` have held for FAULT_DELAY_S, and `degradation` is that of the first.
 
     Ticks are counted instead of seconds, so that a pause or a stall of this process shows no fault.
     """
 
     def __init__(self) -> None:
         self.degradation = Degradation.NONE
-        self.fault: Fault | None = None
-        self._degraded_s = 0.0
+        self.faults: dict[FaultCause, Fault] = {}
+        self._durations_s: dict[FaultCause, float] = {}
         self.busy_share = self.etcd_silence_s = 0.0
         self._busy_sample: tuple[float, float] | None = None
         self._max_client_count, self._gained_at = 0, -SETTLING_TIME_S
@@ -123,10 +152,12 @@ class FaultTracker:
     def observe_etcd(self, silence_s: float, tick_s: float) -> None:
         self.etcd_silence_s = min(silence_s, self.etcd_silence_s + tick_s)
 
-    def compare_replicas(
-        self, own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int, tick_s: float
-    ) -> None:
-        degradation, fault = find_fault(own, others, min_client_count)
-        self._degraded_s = 0.0 if fault is None else self._degraded_s + tick_s
-        has_lasted = own.is_link_slow or self._degraded_s >= FAULT_DELAY_S
-        self.degradation, self.fault = (degradation, fault) if has_lasted else (Degradation.NONE, None)
+    def observe_faults(self, findings: Iterable[tuple[Degradation, Fault]], tick_s: float) -> None:
+        """`findings` are from `find_faults`. A slow link counts at once, since a probe has already measured it."""
+        previous_s, self._durations_s, lasting = self._durations_s, {}, []
+        for degradation, fault in findings:
+            self._durations_s[fault.cause] = duration_s = previous_s.get(fault.cause, 0.0) + tick_s
+            if fault.cause == "link" or duration_s >= FAULT_DELAY_S:
+                lasting.append((degradation, fault))
+        self.degradation = lasting[0][0] if lasting else Degradation.NONE
+        self.faults = {fault.cause: fault for _, fault in lasting}

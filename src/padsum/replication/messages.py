@@ -12,7 +12,7 @@ MAX_FETCHED_RECORD_COUNT = 512
 BATCH_BLOB_BYTES = 16 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
-FaultCause = Literal["disk", "link", "route", "etcd"]
+FaultCause = Literal["disk", "link", "route", "etcd", "lag"]
 RecoveryBasis = Literal["quorum", "forced"]
 # The random ID of a process, and the number of promises that it has withdrawn.
 Incarnation = tuple[str, int]
@@ -182,6 +182,9 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # A report that has `(incarnation, probe)` in `echoes` was built after that replica had reached `probe`.
     probe: int = 0
     echoes: tuple[tuple[Incarnation, int], ...] = ()
+    # From a leader: the last commit of its term. A follower that gets no Append copies the log up to it.
+    head: LogPosition = LogPosition()
+    head_ballot: Ballot = Ballot()
     # From a leader: how far each process must copy the log before it may vote, if its work ends at that position.
     admissions: tuple[tuple[tuple[Incarnation, LogPosition], LogPosition], ...] = ()
     # From a leader: the replica to which it hands over, and whether that one should take the next term now.
@@ -234,6 +237,9 @@ class ReplicaHealthReport(Struct, frozen=True, kw_only=True):
     stall_s: float = 0.0
     # `client_count` has lately reached a new maximum, so clients are still connecting.
     is_gaining_clients: bool = False
+    # The committed entries after its commit index, and for how long it has lacked the first of them.
+    lag_entry_count: int = 0
+    lag_s: float = 0.0
 
 
 class Fault(Struct, frozen=True):
@@ -260,9 +266,12 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     # Why its disk or its etcd member fails.
     problem: str | None = None
     health: ReplicaHealthReport = ReplicaHealthReport()
-    fault: Fault | None = None
+    # The most harmful comes first.
+    faults: tuple[Fault, ...] = ()
     # The replicas of which it hears two processes.
     duplicated_ids: tuple[int, ...] = ()
+    # The replicas that it hears, but to which it cannot open a connection.
+    undialable_ids: tuple[int, ...] = ()
 
 
 class Heartbeat(Request, frozen=True):

@@ -13,6 +13,7 @@ from padsum.errors import PadsumError
 from padsum.replication import scrubber
 from padsum.replication.driver import Driver
 from padsum.replication.errors import BlobUnavailableError, DamagedLogError, ReplicationError
+from padsum.replication.health import find_faults
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.effects import EndTerm
 from padsum.replication.messages import (
@@ -66,9 +67,8 @@ class Replica(Driver[EntryT, StateT]):
         return self._machine.view.own.leader_id
 
     @property
-    def fault(self) -> str | None:
-        """What makes this replica clearly worse than another: its disk, link, route or etcd."""
-        return None if self._faults.fault is None else self._faults.fault.cause
+    def is_link_slow(self) -> bool:
+        return "link" in self._faults.faults
 
     @property
     def stall_timeout_s(self) -> int:
@@ -274,23 +274,31 @@ class Replica(Driver[EntryT, StateT]):
         trigger, tick_s = ProbeTrigger(), self._environment.tick_s
         while True:
             await asyncio.sleep(tick_s)
-            machine, previous_cause = self._machine, self.fault
-            self._faults.observe_load(self._environment.get_busy_time(), self.client_count)
-            self._faults.observe_etcd(self._etcd.silence_s, tick_s)
-            self._faults.compare_replicas(
-                self._measure_health(), self._peers.get_health(), self.min_client_count, tick_s
-            )
-            if (fault := self._faults.fault) is not None and fault.cause != previous_cause:
-                logger.warning("this coordinator's %s is at fault: %s", fault.cause, fault.detail)
+            machine = self._machine
+            self._update_faults(tick_s)
             leader = machine.find_leader(machine.view.reports) or machine.view.own
             is_lagging = (
                 machine.view.own.is_voter and leader.local.committed.index > self.state.index + MAX_FOLLOWER_LAG
             )
             commit_index = None if machine.leader is None else machine.leader.head.index
-            is_due = trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_lagging and fault is None)
+            is_unexplained = is_lagging and not self._faults.degradation
+            is_due = trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_unexplained)
             # More filler would only delay the handover.
             if is_due and not self._link_probe.is_slow:
                 self._link_probe.request_probe()
+
+    def _update_faults(self, tick_s: float) -> None:
+        tracker, peers, previous_faults = self._faults, self._peers, self._faults.faults
+        tracker.observe_load(self._environment.get_busy_time(), self.client_count)
+        tracker.observe_etcd(self._etcd.silence_s, tick_s)
+        leader = self._machine.find_leader(self._machine.view.reports)
+        head_index = leader.head.index if leader is not None and leader.head.index else None
+        self._lag_meter.handle_tick(self.state.index, head_index, tick_s)
+        own, others = self._measure_health(), peers.get_health()
+        tracker.observe_faults(find_faults(own, others, self.min_client_count, peers.failure_timeout_s), tick_s)
+        for cause, fault in tracker.faults.items():
+            if cause not in previous_faults:
+                logger.warning("this coordinator has a fault with cause=%s: %s", cause, fault.detail)
 
     def _get_leadership(self) -> Leadership[EntryT, StateT]:
         if self._leadership is None or not self._leadership.is_ready:

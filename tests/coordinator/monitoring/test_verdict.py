@@ -52,7 +52,7 @@ def test_decision_of_a_site_is_a_notice_until_it_prevents_rounds(state):
 @pytest.mark.parametrize(
     ("changes", "cause"),
     [
-        *(({"fault": Fault(cause, "figures")}, cause) for cause in ("disk", "link", "route", "etcd")),
+        *(({"faults": (Fault(cause, "figures"),)}, cause) for cause in ("disk", "link", "route", "etcd", "lag")),
         ({"state": "disk stalled", "problem": "figures"}, "disk"),
     ],
 )
@@ -64,7 +64,7 @@ def test_degraded_coordinator_is_named_with_its_cause(changes, cause):
     [problem] = status.health.problems
     assert (problem.cause, problem.subject) == (f"coordinator_{cause}", "coordinator-0")
     assert "figures" in format_status(status) and "prune" not in format_status(status)
-    assert (f'padsum_replica_fault{{cause="{cause}"}} 1' in render_metrics(status).decode()) == ("fault" in changes)
+    assert (f'padsum_replica_fault{{cause="{cause}"}} 1' in render_metrics(status).decode()) == ("faults" in changes)
 
 
 def test_hospitals_with_the_same_problem_share_a_line():

@@ -318,7 +318,7 @@ class World(Struct):
     def _truncate_log(self, key, index):
         node = self.nodes[key]
         for record in node.log[index : node.commit_index]:
-            if record.entry.is_work and record.entry.last_model_entry.wall_time >= self.forced_at:
+            if record.entry.is_work and record.entry.work.wall_time >= self.forced_at:
                 raise InvariantError(f"a committed entry is lost: replica {key} drops {record.entry.entry_hash}")
         self._update(key, log=node.log[:index], commit_index=min(node.commit_index, index))
 
@@ -404,8 +404,8 @@ def _observe_node(node, missing):
     held_positions = frozenset(position for position in positions if _contains(log, position))
     last = log[-1].entry if log else NO_ENTRY
     lineage = Lineage(
-        last_model_entry=log[commit_index - 1].entry.last_model_entry if commit_index else EntrySummary(),
-        head_model_position=last.last_model_entry.position,
+        last_model_entry=log[commit_index - 1].entry.work if commit_index else EntrySummary(),
+        head_model_position=last.work.position,
         recovery=_get_recovery(log),
         saved_id=last.saved_version,
         missing=missing,

@@ -41,6 +41,7 @@ _COORDINATOR_FAULTS = {
     "link": ("a slow network link", "Check the link, and what else uses it."),
     "route": ("no route to some hospitals", "Check the firewalls and routes between them."),
     "etcd": ("a failed etcd member", "Check its log, and the firewalls of etcd's peer port."),
+    "lag": ("an outdated log", "Check its log, disk and network. Stop no other coordinator until it has caught up."),
 }
 _HOSPITAL_DETAILS = {
     "hospital_faulty": "Have the site test the machine's memory.",
@@ -100,16 +101,27 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
         elif replica.state in ("disk stalled", "disk failing"):
             summary = f"{name} has a {replica.state.removeprefix('disk ')} disk: {replica.problem}"
             yield Problem("warning", "coordinator_disk", summary, _COORDINATOR_FAULTS["disk"][1], name)
-        elif replica.state not in ("leader", "follower") or replica.problem:
+        elif replica.state not in ("leader", "follower"):
             summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"
             summary += f": {replica.problem}" if replica.problem else ""
             detail = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."
             yield Problem("warning", "coordinator", summary, detail, name)
-        elif (fault := replica.fault) is not None:
-            subject, advice = _COORDINATOR_FAULTS[fault.cause]
+        elif replica.problem:
             yield Problem(
-                "warning", f"coordinator_{fault.cause}", f"{name} has {subject}: {fault.detail}", advice, name
+                "warning", "coordinator", f"{name}: {replica.problem}", "Check its machine and its log.", name
             )
+        for fault in replica.faults:
+            # A stalled disk is also slow, and is named above.
+            if (fault.cause, replica.state) != ("disk", "disk stalled"):
+                subject, advice = _COORDINATOR_FAULTS[fault.cause]
+                summary = f"{name} has {subject}: {fault.detail}"
+                yield Problem("warning", f"coordinator_{fault.cause}", summary, advice, name)
+        if dialer_ids := [
+            item.coordinator_id for item in replicas.values() if replica.coordinator_id in item.undialable_ids
+        ]:
+            summary = f"{name} runs, but {format_ids('coordinator', dialer_ids)} cannot connect to it"
+            detail = "Check its firewall, and its address in their node.toml, which they read at a restart."
+            yield Problem("warning", "coordinator_dial", summary, detail, name)
         if replica.damaged_file_count:
             summary = f"{name}: {replica.damaged_file_count} damaged files await repair"
             yield Problem("warning", "damaged_files", summary, subject=name)

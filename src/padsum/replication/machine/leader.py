@@ -50,6 +50,11 @@ class LeaderRole:
     def is_ready(self) -> bool:
         return self._head_sequence > 0
 
+    @property
+    def head_ballot(self) -> Ballot:
+        """The ballot of `head`, once `is_ready`."""
+        return self._get_ballot(self._head_sequence)
+
     def has_unstored_entry(self, position: LogPosition) -> bool:
         """Return whether that entry is committed, and not yet on this replica's disk."""
         return any(record.position == position for record, _ in self._unstored)
@@ -102,9 +107,9 @@ class LeaderRole:
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
             return None
         own_write = ("own write", self._get_acknowledged_sequence(view.own))
-        if self._is_too_far_ahead() and context.has_lasted(own_write, view.failure_timeout_s):
-            # No work can end while this disk hangs.
-            self.handover.mark_drained()
+        stored_sequence = _get_quorum_value(view, map(self._get_acknowledged_sequence, voters))
+        if self._get_commit_limit(view) < stored_sequence and context.has_lasted(own_write, view.failure_timeout_s):
+            return "its disk blocks a commit that a majority has stored"
         if self.is_ready:
             self.handover.poll(view, self.list_candidates(view), self.head.index)
         self._release_stored_records(view)
@@ -234,7 +239,7 @@ class LeaderRole:
                 self._attempt_counts[report.replica_id] = self._attempt_counts.get(report.replica_id, 0) + 1
             request = Append(records[-1].ballot, parent, records, blobs)
         elif acknowledged < self._head_sequence and report is not view.own:
-            request = Append(self._get_ballot(self._head_sequence), self.head)
+            request = Append(self.head_ballot, self.head)
         else:
             return
         context.start_operation(SendAppend(report.replica_id, request))

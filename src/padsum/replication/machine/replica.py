@@ -19,7 +19,7 @@ from padsum.replication.machine.recovery import (
     list_responsive,
 )
 from padsum.replication.messages import Append, ForcePermit, Generation, LocalState, Proposal, Report
-from padsum.replication.records import LogPosition
+from padsum.replication.records import Ballot, LogPosition
 
 # Each candidate waits this long for every candidate with a newer log or a lower ID.
 CANDIDATE_SPACING_S = 0.8
@@ -189,6 +189,8 @@ class ReplicaMachine:
         is_stored = not self._must_save_promise(local)
         is_willing = local.can_dial and not self.is_stopping and "resigned" not in context.timers
         is_using_disk = WriteLog.slot in context.operations or CollectEvidence.slot in context.operations
+        role = self.leader
+        head, head_ballot = (role.head, role.head_ballot) if role and role.is_ready else (LogPosition(), Ballot())
         own = Report(
             replica_id=self._replica_id,
             incarnation=self._incarnation,
@@ -207,6 +209,8 @@ class ReplicaMachine:
             installing=catch_up.generation if catch_up and catch_up.is_installation else None,
             probe=context.probe if self.leader or self.proposer else 0,
             echoes=tuple([(report.incarnation, report.probe) for report in peers if report.probe]),
+            head=head,
+            head_ballot=head_ballot,
             admissions=tuple(self.leader.admissions.items()) if self.leader else (),
             successor_id=self.leader.handover.successor_id if self.leader else None,
             is_yielding=self.leader is not None and self.leader.handover.is_yielding,
@@ -235,6 +239,8 @@ class ReplicaMachine:
             self._stop_proposing()
             activity = "copying the newest log" if is_installing else "electing a leader"
             self._waiting_for = None if leader else f"the coordinators are {activity}"
+        if leader is not None and self.leader is None and leader.generation == self._generation:
+            self._request_missed_commits(view, leader)
         self._store_append(view)
         if self.leader is not None:
             self._waiting_for = self.leader.find_storage_problem(view, has_blobs=True)
@@ -299,6 +305,17 @@ class ReplicaMachine:
         if self._generation is not None:
             self.context.effects.append(effects.RunEtcd(None))
         self._generation, self._promise, self._min_generation, self._catch_up = None, None, min_generation, catch_up
+
+    def _request_missed_commits(self, view: View, leader: Report) -> None:
+        """After a failure timeout without progress, act on the Append that `leader` sends to a lagging follower.
+
+        For safety this is a delayed copy of that request: `_store_append` drops it if the log has a later ballot.
+        """
+        local = view.own.local
+        if local.has_space and local.last_ballot < leader.head_ballot:
+            is_overdue = self.context.has_lasted(("lagging", local.last_ballot), view.failure_timeout_s)
+            if is_overdue and self.append is None:
+                self.handle_append(leader.replica_id, Append(leader.head_ballot, leader.head))
 
     def _store_append(self, view: View) -> None:
         if (request := self.append) is None:
