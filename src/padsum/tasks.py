@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from contextvars import ContextVar
 from typing import Any
 
 from padsum.errors import PadsumError
 
 # Supervisors kill a process 90 s after SIGTERM.
 MAX_DRAIN_S = 80.0
+# In a daemon: sets the process's deadline for its exit, given the time that it may still drain.
+exit_scheduler: ContextVar[Callable[[float], None]] = ContextVar("exit_scheduler", default=lambda drain_s: None)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:
@@ -66,7 +69,12 @@ async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[
         except asyncio.CancelledError:
             # The group also cancels this task when `server` fails.
             if not server.done():
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(MAX_DRAIN_S):
-                        await drain()
+                schedule_exit = exit_scheduler.get()
+                schedule_exit(MAX_DRAIN_S)
+                try:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(MAX_DRAIN_S):
+                            await drain()
+                finally:
+                    schedule_exit(0.0)
             raise

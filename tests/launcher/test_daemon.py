@@ -27,6 +27,23 @@ async def serve():
         logging.getLogger("test").info("cleaned up")
 run_daemon("hospital-7", serve)
 """
+HUNG_WRITE_SCRIPT = """
+import asyncio, pathlib, sys, threading
+from padsum.coordinator.round_log import RoundStore
+from padsum.launcher import daemon, exit_timer
+from padsum.tasks import run_until_cancelled
+exit_timer.CLEANUP_TIMEOUT_S = 1.0
+def write_forever():
+    print("writing", flush=True)
+    threading.Event().wait()
+async def serve():
+    async with RoundStore(pathlib.Path(sys.argv[1])) as store:
+        await store.run_write(write_forever)
+async def drain():
+    await asyncio.sleep(1.5 * exit_timer.CLEANUP_TIMEOUT_S)
+    print("drained", flush=True)
+daemon.run_daemon("coordinator-0", (lambda: run_until_cancelled(serve(), drain)) if sys.argv[2] == "True" else serve)
+"""
 NODE_SCRIPT = """
 import asyncio, pathlib, sys
 from padsum.config.nodes import load_hospital_config
@@ -62,6 +79,18 @@ def hospital(tmp_path, has_swap):
         (node := manager.create_process("node", command, tmp_path / "log")).start()
         wait_until(lambda: "serving" in node.read_log_tail(), "the daemon serves")
         yield node
+
+
+@pytest.mark.parametrize("has_drain", [False, True])
+def test_daemon_with_a_hung_write_exits_on_sigterm_after_its_drain(tmp_path, has_drain):
+    with ProcessManager() as manager:
+        command = [sys.executable, "-c", HUNG_WRITE_SCRIPT, str(tmp_path / "replica"), str(has_drain)]
+        (node := manager.create_process("node", command, tmp_path / "log")).start()
+        wait_until(lambda: "writing" in node.read_log_tail(), "the write hangs")
+        node.stop(timeout_s=30)
+    assert node.exit_code == 1
+    assert "the cleanup has not ended" in node.read_log_tail()
+    assert ("drained" in node.read_log_tail()) == has_drain
 
 
 def test_daemon_logs_json_lines_and_stops_cleanly(tmp_path):

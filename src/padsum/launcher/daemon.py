@@ -25,10 +25,12 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.audit_retention import delete_old_audit_files
+from padsum.launcher.exit_timer import ExitTimer
 from padsum.launcher.logs import configure_logging
 from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import ValidityPeriodError, check_credentials
 from padsum.operations.site import pin_decisions
+from padsum.tasks import exit_scheduler
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import pin_public_key
@@ -180,9 +182,17 @@ async def _maintain_bundle(config: NodeConfig) -> None:
 
 
 async def _serve_until_signal(serve: Callable[[], Coroutine[Any, Any, object]]) -> None:
+    """The exit timer outlasts this call, because the interpreter then joins the threads of all executors."""
+
+    def stop_serving() -> None:
+        exit_timer.start(0.0)
+        task.cancel()
+
+    exit_timer = ExitTimer()
+    exit_scheduler.set(exit_timer.start)
     task, trimmer = asyncio.create_task(serve()), asyncio.create_task(_trim_heap())
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_serving)
     logger.info("starting", extra={"pid": os.getpid()})
     await asyncio.wait([task])
     trimmer.cancel()
