@@ -64,10 +64,11 @@ def test_whole_hospital_has_the_jobs_epsilon_at_the_vector_level():
 def test_interval_covers_the_mean_of_the_hospitals_aucs():
     total = 40 * build_auc_values(np.float64([[0], [1], [2], [3], [5], [4]]), np.int8([[0]] * 5 + [[1]]))
     noise = np.random.default_rng(0).normal(0, 1.5, (2000, 2))
-    results = np.array([estimate_aucs(total + item, 1.5)[0] for item in noise])
+    results = np.array([estimate_aucs(total + item, 1.5, 70)[0] for item in noise])
     assert np.median(results[:, 0]) == pytest.approx(0.8, abs=0.002)
     assert np.mean((results[:, 1] < 0.8) & (results[:, 2] > 0.8)) == pytest.approx(0.95, abs=0.015)
-    assert not any(estimate_aucs(item, 1.5)[0] for item in noise)
+    assert not any(estimate_aucs(item, 1.5, 70)[0] for item in noise)
+    assert not any(estimate_aucs(total / 8 + item, 1.5, 9)[0] for item in noise)
 
 
 def simulate_opaque_job(plugin):

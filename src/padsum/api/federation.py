@@ -3,6 +3,7 @@
 import math
 import time
 import warnings
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
 
@@ -15,6 +16,7 @@ from padsum.errors import PadsumError
 from padsum.learning.assumptions import Prevalence
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
+from padsum.learning.plugins.failures import format_advice
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations import jobs, results
@@ -42,20 +44,25 @@ def start_job(
 
 
 def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgress:
-    """Return the latest job's history once it has finished. Raise if it is stopped or lost, or TimeoutError.
+    """Return the latest job's history once it has finished. Raise TimeoutError after `timeout_s`.
 
+    Raise PadsumError if the job is stopped or lost, or if its plug-in fails at most hospitals.
     The coordinators must answer at the start; a later outage only delays the result.
     """
     deadline, recovery_term = time.monotonic() + timeout_s, _read_recovery_term(directory)
     if not (known_jobs := call_coordinators(directory, lambda client: client.list_jobs())):
         raise NoJobError
-    job = known_jobs[-1]
+    job, checked_round_count = known_jobs[-1], None
     while not job.is_finished:
         state = f"{job.round_count} of {job.planned_round_count} rounds"
         if job.status == "stopped":
             raise PadsumError(f"an operator has stopped job {job.name!r} after {state}")
         if (remaining_s := deadline - time.monotonic()) <= 0:
             raise TimeoutError(f"job {job.name!r} has saved {state} after timeout_s={timeout_s:g}")
+        if job.status == "paused" and job.round_count != checked_round_count:
+            with suppress(CoordinatorsUnavailableError):
+                _check_plugin(read_history(directory, str(job.number)))
+                checked_round_count = job.round_count
         if job.status == "paused":
             warnings.warn(f"job {job.name!r} is paused after {state}, and waits for `padsum job resume`", stacklevel=2)
         time.sleep(min(_POLL_INTERVAL_S, remaining_s))
@@ -70,7 +77,13 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
                 warnings.warn(f"the coordinators have an older log without job {job.name!r}", stacklevel=2)
         except CoordinatorsUnavailableError as error:
             warnings.warn(str(error), stacklevel=2)
-    return read_history(directory, str(job.number))
+    _check_plugin(progress := read_history(directory, str(job.number)))
+    return progress
+
+
+def _check_plugin(progress: JobProgress) -> None:
+    if (failures := progress.plugin_failures).is_detected:
+        raise PadsumError(f"{failures.format_problem(progress.job)}. {format_advice(progress.is_finished)}")
 
 
 def _read_recovery_term(directory: PathLike) -> int:

@@ -95,6 +95,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     waiting_cause: str
     waiting_for: str
     certificate_expires_at: datetime
+    round_interval_s: float = 0.0
     # The time since the last saved round or job change.
     version_age_s: float | None = None
     # The time since the last saved round or the job's start.

@@ -33,17 +33,24 @@ def build_auc_values(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> 
     return np.ravel(rows) / math.sqrt(len(rows))
 
 
-def estimate_aucs(values: NDArray[np.floating], deviation: float) -> list[tuple[float, float, float] | None]:
+def estimate_aucs(
+    values: NDArray[np.floating], deviation: float, participant_count: int
+) -> list[tuple[float, float, float] | None]:
     """Return each label's mean of the hospitals' AUCs, with Fieller's 95% interval for the noise.
 
     `deviation` is that of each of the summed `values`. The result for a label is None if it is mostly noise.
     """
-    return [_estimate_auc(height, offset, deviation) for height, offset in values.reshape(-1, ROW_LENGTH).tolist()]
+    rows = values.reshape(-1, ROW_LENGTH).tolist()
+    # A height beyond this is noise, and would give a narrow interval around a wrong value.
+    max_height = participant_count * _HEIGHT * math.sqrt(_BUDGET_SHARES["test"] / len(rows))
+    min_height = deviation * max(MIN_WEIGHT_DEVIATIONS, _HEIGHT / 2 / MAX_STANDARD_ERROR)
+    return [
+        _estimate_auc(height, offset, deviation) if min(height, max_height) > min_height else None
+        for height, offset in rows
+    ]
 
 
-def _estimate_auc(height: float, offset: float, deviation: float) -> tuple[float, float, float] | None:
-    if height <= deviation * max(MIN_WEIGHT_DEVIATIONS, _HEIGHT / 2 / MAX_STANDARD_ERROR):
-        return None
+def _estimate_auc(height: float, offset: float, deviation: float) -> tuple[float, float, float]:
     margin = _NORMAL_QUANTILE * deviation
     denominator = height * height - margin * margin
     radius = margin * math.sqrt(denominator + offset * offset)

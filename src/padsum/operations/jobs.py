@@ -9,13 +9,16 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
 from padsum.coordinator.requests import JobStateError
+from padsum.coordinator.status import FederationStatus
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
+from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.job import JobSpec, TensorRoles, remove_fingerprint, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
+from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
-from padsum.learning.plugins.preparation import prepare_job, set_partition_count
+from padsum.learning.plugins.preparation import prepare_job, set_default_duration, set_partition_count
 from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
@@ -37,11 +40,23 @@ async def start_job(
     """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
     signer = client.config.load_signer()
     job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
+    if job.has_plugin and job.privacy.enabled:
+        job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
     model = await asyncio.to_thread(create_model, job, parameters, signer, await _choose_job_number(client))
     await _check_lifetime_budgets(client, model.progress, report_warning)
     await client.start_job(model.serialize())
     return model
+
+
+def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warning: WarningCallback) -> JobSpec:
+    training_budget = calibrate_budget(job.privacy) * get_split_weight(job, "train") ** 2
+    if not can_detect_failures(job, training_budget, len(status.hospitals)):
+        report_warning(
+            f"With epsilon={job.privacy.epsilon:g} and {len(status.hospitals)} hospitals, the noise can hide that the "
+            "plug-in fails everywhere. Have a site check its own `padsum status` after the first round."
+        )
+    return set_default_duration(job, status.round_interval_s)
 
 
 async def update_job(

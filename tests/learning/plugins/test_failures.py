@@ -8,7 +8,7 @@ from padsum.learning.curve import find_learning_problem
 from padsum.learning.job import PrivacySettings
 from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model, load_model
-from padsum.learning.plugins.failures import add_module_signal, append_signal
+from padsum.learning.plugins.failures import add_module_signal, append_signal, can_detect_failures
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.trainer import create_context
@@ -59,6 +59,13 @@ def test_failure_at_a_minority_pauses_no_job(hospital_count, failing_count):
     plugins = [FailingTrainer(1 if index < failing_count else 1000) for index in range(hospital_count)]
     progress = run_until_detection(create_opaque_model(), plugins)
     assert progress.is_finished and find_learning_problem(progress) is None
+
+
+def test_noise_of_a_small_budget_hides_failures_as_predicted():
+    model = create_opaque_model(privacy=PrivacySettings(epsilon=1.0))
+    assert run_until_detection(model, [FailingTrainer(1)] * 12).is_finished
+    assert not can_detect_failures(model.job, model.progress.budget, 12)
+    assert can_detect_failures(model.job, create_opaque_model().progress.budget, 12)
 
 
 def test_failure_moves_an_upload_no_more_than_another_update():

@@ -27,6 +27,7 @@ from padsum.coordinator.status import (
     Verdict,
 )
 from padsum.formatting import MAX_NAMED_COUNT, format_ids, format_names
+from padsum.learning.plugins.failures import format_advice
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES
 from padsum.replication.etcd.versions import describe_version_problems
 from padsum.scheduling.decisions import Link, Wait
@@ -66,6 +67,7 @@ def add_verdict(status: FederationStatus, findings: LeaderFindings) -> Federatio
     """Return `status` with its `health`, and without a countdown to a round that cannot open."""
     problems = [
         *_find_coordinator_problems(status),
+        *_find_plugin_failures(status),
         *_find_aggregator_problems(status),
         *_find_key_problems(status, findings),
         *_find_missing_participants(status),
@@ -132,6 +134,13 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
         name = f"coordinator-{coordinator_id}"
         detail = "Stop the copy permanently: two disks under one name can lose saved rounds."
         yield Problem("warning", "coordinator_duplicate", f"a second copy of {name} is running", detail, name)
+
+
+def _find_plugin_failures(status: FederationStatus) -> Iterator[Problem]:
+    if status.job is not None and status.job_status != "stopped" and status.job.plugin_failures.is_detected:
+        summary = status.job.plugin_failures.format_problem(status.job.job)
+        severity: Severity = "warning" if status.is_job_finished else "critical"
+        yield Problem(severity, "plugin_failures", summary, format_advice(status.is_job_finished))
 
 
 def _find_aggregator_problems(status: FederationStatus) -> Iterator[Problem]:

@@ -43,7 +43,9 @@ class FinalSum(msgspec.Struct, frozen=True):
 
     def estimate_aucs(self) -> list[tuple[float, float, float] | None]:
         """Return each label's AUC and the limits of its interval, for a sum with `is_auc_only`."""
-        return bounded_statistics.estimate_aucs(np.frombuffer(self.values, "<f4"), self.deviation)
+        return bounded_statistics.estimate_aucs(
+            np.frombuffer(self.values, "<f4"), self.deviation, self.participant_count
+        )
 
     def decode_rows(self, column_weights: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the rows and each column's noise deviation, both in weighted patients."""

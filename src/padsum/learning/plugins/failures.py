@@ -63,10 +63,16 @@ class FailureEvidence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
-FAILURE_ADVICE: Final = (
-    "Each site's `padsum status` and log have the error. Fix it, or raise training_s with `padsum job update`, and run "
-    "`padsum job resume`; or stop the job."
-)
+def format_advice(has_ended: bool) -> str:
+    return "Each site's log has the error." + (
+        "" if has_ended else " The job is paused: fix the cause or update the job, then run `padsum job resume`."
+    )
+
+
+def can_detect_failures(job: JobSpec, training_budget: float, hospital_count: int) -> bool:
+    """Return whether the test can be expected to pause `job` within its first half, if all hospitals fail."""
+    variance = 4 / (OPAQUE_SIGNAL * hospital_count) ** 2 / (training_budget / 2)
+    return 2 * variance * (1 if job.can_share_noise else hospital_count) * _MIN_LOG_LIKELIHOOD_RATIO <= 1
 
 
 def get_signal_length(job: JobSpec) -> int:
