@@ -22,6 +22,7 @@ CAPTURE = {"SOPClassUID": uid.SecondaryCaptureImageStorage}
 OTHER_CONTENTS = [
     (CAPTURE | {"ImageType": ["DERIVED", "SECONDARY", "SCREEN SAVE"]}, "a screen capture"),
     (CAPTURE | {"SeriesDescription": "Dose Report"}, "a screen capture"),
+    (CAPTURE | {"SeriesDescription": "Dose information"}, "a screen capture"),
     (CAPTURE | {"ConversionType": "SD"}, "a document"),
     ({"SOPClassUID": uid.DigitalXRayImageStorageForProcessing}, "raw detector values"),
     ({"PresentationIntentType": "FOR PROCESSING", "Rows": 9999}, "raw detector values"),

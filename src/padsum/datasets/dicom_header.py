@@ -24,7 +24,8 @@ _MODALITIES_BY_CLASS_NAME: Final = {
 _DOCUMENT_MODALITIES: Final = ("SR", "PR", "KO", "DOC")  # Reports, presentation states, key objects and documents.
 _DOCUMENT_CONVERSION_TYPES: Final = ("SD", "DRW")  # Scanned documents and drawings (PS3.3 C.8.6.1). Film is DF.
 _CAPTURE_PATTERN: Final = re.compile(
-    r"SCREEN[ _-]?(SAVE|SHOT|CAPTURE)|DOSE[ _-]?(REPORT|SCREEN|INFO|RECORD|SUMMARY|SHEET)\b|(EXAM|PATIENT) PROTOCOL"
+    r"SCREEN[ _-]?(SAVE|SHOT|CAPTURE)|(EXAM|PATIENT)[ _-]PROTOCOL"
+    r"|DOSE[ _-]?(REPORT|SCREEN(?!ING)|INFO|RECORD|SUMMARY|SHEET)"
 )
 
 
