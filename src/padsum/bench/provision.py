@@ -20,7 +20,7 @@ from padsum.config.federation import (
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.datasets.preparation import prepare_dataset
+from padsum.datasets.preparation import assume_views, prepare_dataset
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.learning.job import create_vector_job
@@ -134,6 +134,7 @@ def _provision_run(
         dataset = _import_training_data(scenario.training.data, scenario.training.backbone, layout)
         job = get_job_fields(dataset) | {"parameter_count": scenario.federation.parameters}
         federation = build_federation(scenario, job, source)
+        dataset = assume_views(dataset, tuple(scenario.job.get("views", ())))
         parts = partition_dataset(dataset, scenario.federation.hospitals, scenario.seed)
     part_directories = [
         layout.cluster_directory / format_node_name("hospital", hospital_id) / "dataset"

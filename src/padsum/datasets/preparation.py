@@ -1,8 +1,11 @@
 """The data set of a demo or benchmark: imported, already imported or synthetic."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Final
+
+import msgspec
 
 from padsum.datasets.dataset import Dataset, assume_one_image_per_patient, is_dataset, load_dataset
 from padsum.datasets.importer import import_dataset
@@ -10,6 +13,12 @@ from padsum.datasets.source import SourceOptions
 from padsum.datasets.synthetic import write_synthetic_archive
 
 PATIENT_ASSUMPTION: Final = "Images without a patient ID count as different patients (--one-image-per-patient)."
+
+
+def assume_views(dataset: Dataset, views: tuple[str, ...]) -> Dataset:
+    """Declare unknown views to be the job's `views`. Whoever runs a demo or benchmark speaks for its hospitals."""
+    selection = msgspec.structs.replace(dataset.selection, views=dataset.selection.views or views)
+    return replace(dataset, selection=selection)
 
 
 def prepare_dataset(

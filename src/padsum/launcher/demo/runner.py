@@ -15,7 +15,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.dashboard.server import format_dashboard_urls
 from padsum.datasets.dataset import Dataset, is_dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.datasets.preparation import PATIENT_ASSUMPTION, prepare_dataset
+from padsum.datasets.preparation import PATIENT_ASSUMPTION, assume_views, prepare_dataset
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
@@ -153,7 +153,8 @@ def _prepare_data(options: DemoOptions, image_size: int | None, display: Display
         dataset = prepare_dataset(
             options.source_path, options.import_directory, options.backbone_name, report_progress, image_size
         )
-    parts = partition_dataset(dataset, options.hospital_count, options.seed)
+    job = _get_job(build_federation(options.hospital_count, options.round_count, options.overrides))
+    parts = partition_dataset(assume_views(dataset, job.selection.views), options.hospital_count, options.seed)
     for part, data_directory in zip(parts, options.hospital_data_directories, strict=True):
         save_dataset(data_directory, part)
     sizes = [len(part.train) for part in parts]
