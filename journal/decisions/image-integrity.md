@@ -3,7 +3,7 @@
 ## Problem
 
 The importer guessed a DICOM image's true width from pixel statistics, with exceptions for stripes and diagonal patterns, and decoded Huffman codes in Python
-for JPEG data that TurboJPEG does not support. Neither could converge: noise still hid a wrong width, and the guess refused valid files (8 below).
+for JPEG data that TurboJPEG does not support. Neither could converge: noise still hid a wrong width, and the guess refused valid files (8 below). Commit b19eb48 removes both.
 
 ## Rule
 
