@@ -76,7 +76,7 @@ class Observer:
             if "training" in kinds:
                 self._forge_training_models()
             if "correct" in kinds:
-                yield "correctly run job, all rounds", self._run_correct_job(self._models["honest"])
+                yield "correctly run job, all rounds", self._run_correct_job(self._models["honest"][1:])
             for name, models in self._models.items():
                 training = [item for item in models if item.progress.kind == "training"]
                 if "training" in kinds:
@@ -86,7 +86,7 @@ class Observer:
                     validation = [item for item in models if item.progress.split == "validation"]
                     yield f"validation rounds, target absent from half, {name} model", self._run_absences(validation)
                 for kind, model in {item.progress.kind: item for item in models}.items():
-                    if kind in kinds and kind != "training" and (kind, name) != ("centering", "forged"):
+                    if kind in kinds and kind not in ("centering", "training"):
                         yield f"{kind}, with the nine smallest, {name} model", self._run_small_list(model)
                         yield f"{kind}, others exhausted, {name} model", self._run_isolation(model)
                         yield f"{kind}, target only in the repeats, {name} model", self._run_repeats(model)
@@ -112,11 +112,7 @@ class Observer:
         if id(model) not in self._directions:
             values = np.array([compute_values(model, item, None) for item in self._shadows], np.float64)
             values -= values.mean(axis=0)
-            noise_variance = (
-                4 / model.progress.budget
-                if model.progress.split != "train" or model.round_count
-                else model.progress.noise_multiplier**2
-            )
+            noise_variance = 4 / model.progress.budget
             gram = values @ values.T + len(values) * noise_variance * np.eye(len(values))
             self._directions[id(model)] = values.T @ np.linalg.solve(gram, self._shadow_surplus)
         return self._directions[id(model)]
@@ -140,8 +136,7 @@ class Observer:
             weight = hospitals[ids[0]].get_weight(model)
             expected_sum = len(ids) * values.mean(axis=0) @ self._fit_direction(model)
             shortfall = weight * expected_sum - self._observe_sum(hospitals, ids.tolist(), model)
-            # The regression of a centering round already allows for its noise; the others' assumes a whole budget.
-            estimates[absent_ids] += shortfall * (model.progress.max_round_cost if model.round_count else 1)
+            estimates[absent_ids] += shortfall * model.progress.max_round_cost
         return estimates
 
     def _run_groups(self, models: Sequence[GlobalModel]) -> Values:
@@ -223,7 +218,7 @@ def measure_splits(
     splits: int = 10,
     processes: int = 4,
     equal_sizes: bool = False,
-    kinds: str = "correct,centering,training,evaluation,calibration,test",
+    kinds: str = "correct,training,evaluation,calibration,test",
 ) -> None:
     options = {"kinds": kinds.split(","), "partition": partition_by_prevalence if equal_sizes else partition_dataset}
     with ProcessPoolExecutor(processes) as executor:

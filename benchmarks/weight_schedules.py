@@ -141,7 +141,7 @@ def run_low_weights(sums: Sums, limit: float) -> None:
 
 def run_recognizing_model(sums: Sums) -> None:
     """The model knows the target's scanner. The others' gradients vanish, and their curves get the opposite sign."""
-    sums.is_target_recognized = sums.model.progress.kind not in ("centering", "evaluation")
+    sums.is_target_recognized = sums.model.progress.kind != "evaluation"
     sums.repeat_round(1 if sums.model.progress.is_released_once else count_rounds(sums), True)
 
 
@@ -157,13 +157,21 @@ SCHEDULES: dict[str, Callable[[Sums], None]] = {
 
 
 def run_schedule(schedule: Callable[[Sums], None], model: GlobalModel, dataset: Dataset) -> Sums:
-    schedule(sums := Sums(model, dataset))
+    """No schedule affects the feature statistic, of which the protocol reveals one sum."""
+    sums = Sums(model, dataset)
+    if not model.is_release():
+        schedule(sums)
     return sums
 
 
 def whiten_values(values: Values, sums: Sums) -> Values:
     """Return each hospital's values as the observer of `sums` sees them, transformed so that their noise is 1."""
     progress = sums.model.progress
+    if progress.kind == "centering":
+        # In one sum, the others' values are noise. The observer gets the hospitals' exact principal components.
+        deviations = (values - values.mean(axis=0)) * math.sqrt(progress.max_round_cost)
+        energies, components = np.linalg.eigh(deviations @ deviations.T)
+        return components * np.sqrt(energies.clip(0) / (1 + (HONEST_COUNT - 1) * energies.clip(0) / len(values)))
     if progress.split == "train":
         return values / sums.compute_deviations()[0]
     factors = jitter_label_weights(np.ones(10_000 * ROW_LENGTH), 10_000, progress.kind, NoiseSource(bytes(32)))

@@ -79,9 +79,8 @@ def test_lying_coordinators_learn_little_from_a_test_round():
     assert max(correlations.values()) < 0.6
 
 
-@pytest.mark.parametrize("kind", ["centering", "test"])
-def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt(kind):
-    progress = advance_to(create_model(build_job()), kind).progress
+def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt():
+    progress = advance_to(create_model(build_job()), "test").progress
     budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(2)]
 
     def upload(budget, weight_limit):
@@ -96,20 +95,18 @@ def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt
         upload(budgets[1], 1.0)
 
 
-@pytest.mark.parametrize("kind", ["centering", "test"])
-def test_hospital_that_missed_an_attempt_at_a_lower_epsilon_spends_no_more_than_the_model_counts(kind):
-    model = advance_to(create_model(build_job(privacy=PrivacySettings(epsilon=3))), kind)
+def test_hospital_that_missed_an_attempt_at_a_lower_epsilon_spends_no_more_than_the_model_counts():
+    model = advance_to(create_model(build_job(privacy=PrivacySettings(epsilon=3))), "test")
     model = model.replace_progress(model.progress.skip_round(RoundSummary(100, 14, 1 + model.round_count), False))
     progress = model.update_job(build_job()).progress
     weight = HospitalBudget(LearningSettings(), None, 0).get_weight(progress)
     assert 0 < weight**2 * progress.max_round_cost <= progress.round_cost * (1 + 1e-9)
 
 
-@pytest.mark.parametrize("kind", ["centering", "test"])
 @pytest.mark.parametrize("schedule", SCHEDULES)
-def test_no_schedule_isolates_a_hospital_in_a_single_release(kind, schedule):
+def test_no_schedule_isolates_a_hospital_in_a_single_release(schedule):
     """A forged spent cost of 1e-9 once gave two attempts at a high weight, and 1.2 times the noise."""
-    model = advance_to(create_model(build_job()), kind)
+    model = advance_to(create_model(build_job()), "test")
     deviation, _ = run_schedule(SCHEDULES[schedule], model, build_dataset()).compute_deviations()
     assert deviation * np.sqrt(model.progress.max_round_cost) > 2.6
 

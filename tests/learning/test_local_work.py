@@ -46,7 +46,6 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
 @pytest.mark.parametrize(
     ("level", "kind"),
     [
-        ("label", "centering"),
         ("label", "evaluation"),
         *product(["label", "vector"], ["training", "calibration", "test"]),
     ],
@@ -59,7 +58,7 @@ def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_c
         for labels in (examples.labels, np.ones_like(examples.labels))
     ]
     bound = 1 if level == "vector" else get_norm_bound(model.progress)
-    assert (0.99999 if kind in ("centering", "training") else 0.6) * bound < max(norms) < 1.00001 * bound
+    assert (0.99999 if kind == "training" else 0.6) * bound < max(norms) < 1.00001 * bound
 
 
 def test_large_hospital_has_a_bounded_weight():

@@ -170,7 +170,7 @@ def test_centering_waits_until_every_sender_has_passed_a_probe_but_for_at_most_t
     assert not model.needs_probe(range(13)) and model.needs_probe(range(14))
     assert not save_probe(model, tuple(range(12))).needs_probe(range(14))
     assert not advance_to(model, "training").needs_probe(range(14))
-    assert not create_model(build_job(privacy=PrivacySettings(hospital_level="off"))).needs_probe(range(12))
+    assert create_model(build_job(privacy=PrivacySettings(hospital_level="off"))).needs_probe(range(12))
 
 
 def test_two_of_forty_hospitals_that_send_random_bytes_from_the_start_cost_at_most_a_hundredth():

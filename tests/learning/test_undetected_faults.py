@@ -20,8 +20,8 @@ def test_training_sum_with_random_bytes_in_half_of_one_upload_is_not_applied():
     assert model.apply_aggregate(total, RoundSummary(2, 14, 2, model.plan_encoding(10))).rejected_round_id == 2
 
 
-@pytest.mark.xfail(reason="a repeat at full weight would reveal a hospital", strict=True, raises=AssertionError)
-def test_fault_that_passes_the_probe_leaves_the_centering_round_its_weight():
+def test_fault_that_passes_the_probe_leaves_the_job_without_a_statistic():
+    """The spoiled sum has been revealed, so a second one would reveal a hospital."""
     job = build_job(rounds=2)
     contributors = create_contributors(job, partition_dataset(build_dataset(), 24))
     encode = contributors[3].encode
@@ -35,4 +35,5 @@ def test_fault_that_passes_the_probe_leaves_the_centering_round_its_weight():
     contributors[3].encode = spoil_first_attempt
     saved_rounds = simulate_rounds(create_model(job), contributors, Participation(0))
     applied = next(item for item in saved_rounds if item.model.round_count)
-    assert encoding.get_weight_limit(applied.encoding) == 1
+    assert not applied.base_model.is_release(applied.encoding)
+    assert applied.model.progress.describe_statistic() == "unwhitened: the job has no feature statistic"

@@ -51,6 +51,9 @@ class TinyModel:
     def get_round_cost(self, encoding):
         return RoundCost(self.job_id, "train", 1e9, 1.0, 1.0)
 
+    def is_release(self, encoding=b""):
+        return False
+
     def needs_probe(self, sender_ids):
         return False
 

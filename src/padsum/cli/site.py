@@ -17,6 +17,7 @@ NoProxyOption = Annotated[
     str | None, typer.Option("--no-proxy", metavar="HOSTS", help="Hosts, domains and networks. Default: NO_PROXY.")
 ]
 ApprovalOption = Annotated[bool | None, typer.Option(help="Whether each job waits for `padsum site approve`.")]
+StatisticOption = Annotated[bool, typer.Option("--statistic", help="Decide on the feature statistic, not the job.")]
 
 app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, and list what was sent.")
 
@@ -59,34 +60,52 @@ def change_settings(
 def review_job(bundle_directory: SiteArgument) -> None:
     """Show the current job's settings, who signed them, and the command that approves them."""
     from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.consent import compute_statistic_code
     from padsum.operations.site import describe_job_settings, read_job
 
     job = read_job(config := load_hospital_config(bundle_directory))
     print(describe_job_settings(config, job))
+    command = f"padsum site approve {shlex.quote(str(bundle_directory))}"
+    if key := job.statistic_key:
+        print(
+            f"The job also asks, once, for the feature statistic {key!r}: the noisy mean and covariance of the "
+            "features, which the whole roster and all later jobs get.\n"
+            f"To approve that, before the job: {command} --statistic {compute_statistic_code(key)}"
+        )
     if job.signer_name is not None:
-        print(f"To approve it: padsum site approve {shlex.quote(str(bundle_directory))} {job.approval_code}")
+        print(f"To approve {'the job' if key else 'it'}: {command} {job.approval_code}")
 
 
 @app.command("approve")
 def approve_job(
-    bundle_directory: SiteArgument, code: Annotated[str, typer.Argument(help="From `padsum site review`.")]
+    bundle_directory: SiteArgument,
+    code: Annotated[str, typer.Argument(help="From `padsum site review`.")],
+    statistic: StatisticOption = False,
 ) -> None:
     """Take part in the current job, with exactly the reviewed settings."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.status_text import format_job
-    from padsum.operations.site import decide_job
+    from padsum.operations.site import decide_job, decide_statistic
 
-    print(f"Approved job {format_job(decide_job(load_hospital_config(bundle_directory), code))}.")
+    config = load_hospital_config(bundle_directory)
+    if statistic:
+        print(f"Approved the feature statistic {decide_statistic(config, code)!r}.")
+    else:
+        print(f"Approved job {format_job(decide_job(config, code))}.")
 
 
 @app.command("refuse")
-def refuse_job(bundle_directory: SiteArgument) -> None:
+def refuse_job(bundle_directory: SiteArgument, statistic: StatisticOption = False) -> None:
     """Send no further update for the current job or any revision of it."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.status_text import format_job
-    from padsum.operations.site import decide_job
+    from padsum.operations.site import decide_job, decide_statistic
 
-    print(f"Refused job {format_job(decide_job(load_hospital_config(bundle_directory), None))}.")
+    config = load_hospital_config(bundle_directory)
+    if statistic:
+        print(f"Refused the feature statistic {decide_statistic(config, None)!r}.")
+    else:
+        print(f"Refused job {format_job(decide_job(config, None))}.")
 
 
 @app.command("pause")

@@ -106,6 +106,7 @@ class JobIndex:
                 name=model.job.name,
                 job_id=progress.job_id,
                 planned_round_count=model.job.rounds,
+                statistic_key=progress.statistic_key,
             )
         if job.uncounted_index and (model := await self._load_model(job, job.version_index)):
             timeline.set_spent_cost(model.spent_cost)

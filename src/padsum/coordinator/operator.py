@@ -18,6 +18,7 @@ from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.retention import complete_prunes, plan_prune, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
+from padsum.coordinator.statistics import attach_statistic
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath.status import AggregatorStatus
@@ -332,7 +333,7 @@ class OperatorService:
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
                 raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
-            model = load_model(request.model)
+            model = await attach_statistic(self.archive, load_model(request.model))
             if model.job_id in term.leader.state.privacy_costs.jobs:
                 raise requests.JobStateError(f"job_id={model.job_id} has already been started")
             choose_round_field(model.task, len(term.leader.sessions.member_ids))

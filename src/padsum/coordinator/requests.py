@@ -177,6 +177,7 @@ class JobInfo(msgspec.Struct, frozen=True):
     roster_index: int = 0
     uncounted_index: int = 0
     archived_digest: bytes = b""
+    statistic_key: str = ""
 
     @property
     def is_finished(self) -> bool:

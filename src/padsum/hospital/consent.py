@@ -33,6 +33,10 @@ def compute_approval_code(statement_content: bytes) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:APPROVAL_CODE_LENGTH]
 
 
+def compute_statistic_code(statistic_key: str) -> str:
+    return hashlib.sha256(f"statistic {statistic_key}".encode()).hexdigest()[:APPROVAL_CODE_LENGTH]
+
+
 def find_abstention(
     consent: Consent, requires_approval: bool, job_id: str | None, approval_code: str
 ) -> Abstention | None:
@@ -82,6 +86,11 @@ class ConsentMonitor:
         job_id, signed_job = (None, None) if progress is None else (progress.job_id, progress.signed_job)
         code = "" if signed_job is None else compute_approval_code(signed_job.content)
         return find_abstention(self._consent, self.settings.require_approval, job_id, code)
+
+    def approves_statistic(self, key: str) -> bool:
+        """The whole roster and every later job get a feature statistic, so no approval of a job covers it."""
+        decision = self._consent.find_decision(key)
+        return not self.settings.require_approval if decision is None else decision.is_approved
 
     def _load_files(self) -> None:
         consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)

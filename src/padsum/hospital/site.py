@@ -231,6 +231,7 @@ class Site:
             "finished" if model.is_finished else "running" if acceptance.is_job_running else "paused or stopped",
             progress.round_count,
             is_paused=acceptance.is_job_paused,
+            statistic_key=progress.statistic_key if signer_name and model.is_release() else "",
         )
         # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exception is one
         # whose signer's key was revoked after this site had verified the same settings.

@@ -56,6 +56,8 @@ class SiteJob(msgspec.Struct, frozen=True):
     is_paused: bool = False
     # Whether the signature of these settings was valid at this site, before a revocation or an expiry.
     has_former_signature: bool = False
+    # Set while the job asks for the site's contribution to the feature statistic with this key.
+    statistic_key: str = ""
 
     @property
     def keeps_models(self) -> bool:

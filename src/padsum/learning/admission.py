@@ -66,7 +66,7 @@ class JobVerifier:
             return
         is_signature_known = verified is not None and verified.signed_job == progress.signed_job
         signed_digest = verify_progress(progress, None if is_signature_known else self._trust).parameter_digest
-        if signed_digest and not progress.round_count and compute_parameter_digest(model.parameters) != signed_digest:
+        if signed_digest and not progress.round_count and not _has_signed_parameters(model, signed_digest):
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
         self._verified_progress = progress
 
@@ -80,6 +80,16 @@ class JobVerifier:
                 f"the job is signed by {get_common_name(certificate)}, whose certificate expired on "
                 f"{expires_at:%Y-%m-%d}; sign it again with `padsum job update`"
             )
+
+
+def _has_signed_parameters(model: GlobalModel, signed_digest: bytes) -> bool:
+    """A reused statistic has filled in the center, if the signed one is zero."""
+    if compute_parameter_digest(model.parameters) == signed_digest:
+        return True
+    parameters = model.parameters.copy()
+    if model.statistic is not None and model.job.has_center:
+        parameters[: model.job.feature_count] -= model.statistic.center
+    return compute_parameter_digest(parameters) == signed_digest
 
 
 def check_model_format(progress: JobProgress) -> None:

@@ -23,6 +23,7 @@ from padsum.learning.admission import (
 )
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
+from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.learning.local_work import compute_result
@@ -105,6 +106,7 @@ class Contributor:
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id, ledger)
         self.ledger = self._budget.ledger
+        self.statistics = StatisticRecord()  # A daemon replaces it with that of its bundle.
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
         self._data_directory = data_directory
@@ -126,6 +128,8 @@ class Contributor:
 
     def get_weight(self, model: GlobalModel) -> float:
         """Return the highest weight that the budget affords for the next upload. No record affects it either."""
+        if model.is_release() and not self.statistics.can_upload(model.progress.statistic_key):
+            return 0.0
         return self._budget.get_weight(model.progress)
 
     def build_budget_report(self) -> BudgetReport:
@@ -165,6 +169,8 @@ class Contributor:
             start_round(progress.training_count + 1)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
+        if model.is_release():
+            self.statistics.prepare_upload(progress.statistic_key, progress.job_id)
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
         result = compute_result(model, self._dataset, trainer, self.hospital_count)
         private_kind = progress.kind if progress.job.privacy.enabled else None
@@ -225,7 +231,11 @@ class Contributor:
         honest_count = honest_count or self._honest_count
         quantizer = model.build_quantizer(round_encoding, honest_count)
         quantizer.check_step()
-        if (weight_limit := encoding.get_weight_limit(round_encoding)) == PROBE_LIMIT:
+        if model.is_release(round_encoding):
+            self.statistics.begin_upload(progress.statistic_key, plan_hash)
+            self._budget.charge_upload(progress, 1.0)
+            return noise.quantize_values(quantizer, encoding.build_statistic_layout(progress).spread_values(values))
+        if (weight_limit := encoding.get_weight_limit(round_encoding)) == PROBE_LIMIT or progress.kind == "centering":
             value_count = model.task.length - CLIP_SYMBOL_COUNT * quantizer.counts_clipping
             return noise.quantize_values(quantizer, np.zeros(value_count, np.float32))
         weight = self._budget.charge_upload(progress, weight_limit)

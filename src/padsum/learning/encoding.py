@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, head
 from padsum.learning.evaluation import VOTE_SIZE
+from padsum.learning.feature_statistic.identity import get_statistic_cost
+from padsum.learning.feature_statistic.layout import MIN_CENTERING_STEP, CenteringLayout, choose_column_count
 from padsum.learning.final import statistic
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.failures import get_signal_length
@@ -79,13 +81,14 @@ def build_task(progress: JobProgress) -> Task:
         return get_training_task(progress.job, task_id)
     if progress.kind != "centering":
         task_id += f".{progress.round_count}"
-    layout = build_statistic_layout(progress)
-    return Task(task_id, layout.value_count * layout.repeat_count, INT8_BOUND)
+    return Task(task_id, build_statistic_layout(progress).length, INT8_BOUND)
 
 
 def get_noise_deviation(progress: JobProgress) -> float:
     """Return the deviation that the honest participants' noise must have in the next sum."""
     job = progress.job
+    if progress.kind == "centering":
+        return 1 / math.sqrt(get_statistic_cost(progress.budget))
     if not job.privacy.enabled:
         return 0.0
     # A block carries the updates of `block_count` rounds (docs/training.md, "Quantization and compression").
@@ -104,8 +107,11 @@ def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
     max_norm = get_norm_bound(progress)
     if progress.kind != "training":
         layout = build_statistic_layout(progress)
-        max_value = max_norm * layout.max_value_share / math.sqrt(layout.repeat_count)
-        step = max(max_value / _STATISTIC_LIMIT, get_shared_step(deviation, honest_count))
+        if isinstance(layout, CenteringLayout):
+            min_step = MIN_CENTERING_STEP
+        else:
+            min_step = max_norm * layout.max_value_share / math.sqrt(layout.repeat_count) / _STATISTIC_LIMIT
+        step = max(min_step, get_shared_step(deviation, honest_count))
     elif deviation and job.can_share_noise:
         step = max(progress.adaptive_step, get_shared_step(deviation, honest_count))
     else:
@@ -189,9 +195,8 @@ def compute_norm_ratio(
         squared_norm += int(np.einsum("i,i", part, part))
     signal = participant_count * get_norm_bound(progress) / quantizer.step
     signal *= job.block_count if is_training else 1
-    # Error feedback carries values from rounds with other limits, and a repeated centering round a known center.
-    has_other_values = job.has_feedback or progress.kind == "centering"
-    signal *= bool(weight_limit) if has_other_values else weight_limit
+    # Error feedback carries values from rounds with other limits.
+    signal *= bool(weight_limit) if job.has_feedback else weight_limit
     # Stochastic rounding has a variance of up to 1/4.
     variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
     deviation = math.sqrt(participant_count * variance)
@@ -201,9 +206,8 @@ def compute_norm_ratio(
         return ratio
     # The repeats of a statistic differ only by noise, which is a much lower bound than that of the values.
     layout = build_statistic_layout(progress)
-    free_count = (layout.repeat_count - 1) * layout.value_count
     scatter = layout.decode_total(total, 1.0)[1]
-    return max(ratio, scatter / (deviation * (1 + _IMPLAUSIBLE_DEVIATIONS / math.sqrt(free_count))))
+    return max(ratio, scatter / (deviation * (1 + _IMPLAUSIBLE_DEVIATIONS / math.sqrt(layout.check_count))))
 
 
 @dataclass(frozen=True)
@@ -222,6 +226,15 @@ class StatisticLayout:
         return max(STATISTIC_LENGTH // self.value_count, _MIN_REPEAT_COUNT)
 
     @property
+    def length(self) -> int:
+        return self.repeat_count * self.value_count
+
+    @property
+    def check_count(self) -> int:
+        """The dimension of the part of a sum that is only noise."""
+        return self.length - self.value_count
+
+    @property
     def _signs(self) -> NDArray[np.int8]:
         return np.resize(np.array([1, -1], np.int8), (self.repeat_count, 1))
 
@@ -237,17 +250,18 @@ class StatisticLayout:
         return sums * (step / math.sqrt(self.repeat_count)), math.sqrt(variance) * step
 
 
-def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
+def build_statistic_layout(progress: JobProgress) -> StatisticLayout | CenteringLayout:
     """Return the layout of any round but a training round."""
+    if progress.kind == "centering":
+        # The moment takes no more key than a training round. An encoder's features change, so they get no moment.
+        job = progress.job
+        column_count = choose_column_count(job.feature_count, get_block_length(job) * job.bits // 8)
+        return CenteringLayout(job.feature_count, column_count if job.image_size is None else 0)
     return StatisticLayout(*_get_statistic_size(progress))
 
 
 def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
     """Return a layout's `value_count` and `max_value_share`."""
-    if progress.kind == "centering":
-        # After a projection, the count has a larger share of the norm if the features cancel.
-        is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
-        return progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT
     label_count = len(progress.job.labels)
     if progress.job.bounds_hospital_statistics:
         is_final = progress.kind in FINAL_KINDS

@@ -14,6 +14,8 @@ from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values
 from padsum.learning.evaluation import VOTED_VALUE_SCALE, compute_vote
+from padsum.learning.feature_statistic.layout import CenteringLayout
+from padsum.learning.feature_statistic.values import compute_statistic_values, limit_center_sum
 from padsum.learning.final import statistic
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
@@ -135,14 +137,14 @@ def _sum_patients(
     job, kind = model.job, model.progress.kind
     weights, patient_count = compute_row_weights(examples)
     groups: NDArray[np.floating]
-    if job.has_module and kind in ("centering", "training"):
+    if kind == "centering":
+        return _compute_centering_values(model, examples, weights, trainer)
+    if job.has_module and kind == "training":
         groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
     elif kind == "training" and job.balances_classes:
         groups = sum_class_contrasts(job, model.parameters, examples, weights)
     elif kind == "training":
         groups = BuiltinHead(job).sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
-    elif kind == "centering":
-        groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     elif job.bounds_hospital_statistics:
         return _compute_bounded_statistic(model, examples, trainer)
     else:
@@ -152,6 +154,20 @@ def _sum_patients(
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
     return groups.ravel()
+
+
+def _compute_centering_values(
+    model: GlobalModel, examples: Examples, weights: FloatArray, trainer: Plugin | None
+) -> NDArray[np.float64]:
+    """Only an encoder reads the parameters, which in a job's first round are the signed ones."""
+    if model.job.image_size is None:
+        layout = cast(CenteringLayout, encoding.build_statistic_layout(model.progress))
+        return compute_statistic_values(examples, weights, layout.column_count)
+    inputs = select_inputs(model.job, examples)
+    total = cast(GradientTrainer, trainer).sum_features(model.parameters, inputs, weights)
+    if not np.isfinite(total).all():
+        raise NonFiniteUpdateError("the centering result has NaN or infinite values; check the module's encoder")
+    return limit_center_sum(total)
 
 
 def _evaluate_parameters(
@@ -209,8 +225,6 @@ def _sum_module_values(
     model: GlobalModel, examples: Examples, weights: FloatArray, trainer: GradientTrainer
 ) -> FloatArray:
     job, inputs = model.job, select_inputs(model.job, examples)
-    if model.progress.kind == "centering":
-        return trainer.sum_features(model.parameters, inputs, weights)
     clip = ClipSettings(job.get_clip_norm())
     if job.hospital_level != "off":
         label_norm = _MODULE_NORM_SHARE * get_max_norm(job, "training") / math.sqrt(len(job.labels))

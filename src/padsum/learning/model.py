@@ -12,6 +12,13 @@ from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning import encoding, head, rounds, step_gain
+from padsum.learning.feature_statistic.estimate import (
+    STATISTIC_NAME,
+    FeatureStatistic,
+    get_packed_length,
+    read_statistic,
+)
+from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.job import JobSpec
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
@@ -99,6 +106,10 @@ class GlobalModel:
         return self._arrays.get("best_parameters")
 
     @property
+    def statistic(self) -> FeatureStatistic | None:
+        return read_statistic(self._arrays, self.job.feature_count)
+
+    @property
     def rejected_round_id(self) -> int | None:
         return None if self.progress.rejected_sums is None else self.progress.rejected_sums.last_round_id
 
@@ -139,10 +150,13 @@ class GlobalModel:
     def is_statistic_round(self) -> bool:
         return self.progress.kind != "training"
 
+    def is_release(self, round_encoding: bytes = b"", /) -> bool:
+        return self.progress.kind == "centering" and encoding.get_weight_limit(round_encoding) == 1
+
     def needs_probe(self, sender_ids: Collection[int], /) -> bool:
-        """A repeated centering round has a third of the weight, and no earlier sum of the job has checked a sender."""
+        """A spoiled centering round cannot be repeated, and no earlier sum of the job has checked a sender."""
         progress = self.progress
-        if progress.kind != "centering" or not progress.is_released_once:
+        if progress.kind != "centering":
             return False
         probed_lists = progress.probed_lists
         return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
@@ -166,6 +180,18 @@ class GlobalModel:
 
     def replace_progress(self, progress: JobProgress) -> "GlobalModel":
         return self if progress is self.progress else GlobalModel(progress, self._arrays)
+
+    def reuse_statistic(self, source: "GlobalModel") -> "GlobalModel":
+        """Return this first version with the statistic of `source`, in place of a centering round."""
+        if self.round_count or source.statistic is None or source.progress.statistic_key != self.progress.statistic_key:
+            raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={source.job_id}")
+        progress = replace(self.progress, statistic=source.progress.statistic)
+        progress = replace(
+            progress,
+            centering_weight=source.progress.centering_weight,
+            centering_update_count=source.progress.centering_update_count,
+        )
+        return GlobalModel(progress, self._arrays | adopt_statistic(self._arrays, source.statistic))
 
     def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
@@ -195,7 +221,7 @@ class GlobalModel:
             progress = replace(progress, adaptive_step=0.0)
         state = _create_state(job)
         # Each hospital's control variate restarts from 0 in a new revision, and "control" is their sum.
-        kept_names = {"parameters", "best_parameters", *state} - {"control"}
+        kept_names = {"parameters", "best_parameters", STATISTIC_NAME, *state} - {"control"}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
 
     def check_consistency(self) -> None:
@@ -220,7 +246,10 @@ class GlobalModel:
 
     def _get_expected_lengths(self) -> dict[str, int]:
         names = ("parameters", "best_parameters") if self.progress.best_evaluation else ("parameters",)
-        return _get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
+        lengths = _get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
+        if (origin := self.progress.statistic) is not None:
+            lengths[STATISTIC_NAME] = get_packed_length(self.job.feature_count, origin.direction_count)
+        return lengths
 
     def _iterate_parts(self) -> Iterator[bytes | memoryview]:
         """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""

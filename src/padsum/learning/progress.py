@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.learning.evaluation import Evaluation
+from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost, get_statistic_key
 from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.failures import FailureEvidence
@@ -27,12 +28,10 @@ FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
 _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
 # On the validation split, a lower weight costs its product with this, or many sums would average out their jitter.
 _MIN_CHARGED_WEIGHT: Final = 0.75
-# One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
+# One test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
 _MAX_REPEATED_COST_RATIO: Final = 7 / 6
 _REPEAT_SHARE: Final = 0.75  # Of what the repeats have left. The first is by far the most likely.
 _TEST_SHARE: Final = 2 / 3  # With its repeats, the test round stays within the budget.
-CENTERING_SHARE: Final = 0.015
-_CENTERING_ATTEMPT_COUNT: Final = 3
 # A sender that is on none of this many lists delays the centering round no further.
 MAX_PROBED_LIST_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
@@ -86,7 +85,6 @@ class JobProgress(msgspec.Struct, frozen=True):
     budget: Amount
     revision: Count = 0
     round_count: Count = 0
-    centering_count: Count = 0
     training_count: Count = 0
     last_round_id: int | None = None
     closed_round_count: Count = 0
@@ -107,7 +105,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     # Its first rounds protected single records, and no hospital, whatever `job.hospital_level` says.
     has_record_level_rounds: bool = False
     final_evaluation: FinalEvaluation | None = None
-    centering_round_id: int | None = None
+    statistic: StatisticOrigin | None = None
     # The last round that counted, if later ones were saved but not applied.
     counted_round_id: int | None = None
     # The lists of the first probes that have passed since the last round that counted.
@@ -192,7 +190,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def is_released_once(self) -> bool:
         """Whether the next round is the job's only one of its kind, so that only its repeats give differences."""
-        return self.kind in ("centering", "test") and self.job.hospital_level != "off"
+        return self.kind == "test" and self.job.hospital_level != "off"
 
     @property
     def split(self) -> Split:
@@ -202,7 +200,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def max_round_cost(self) -> float:
         """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
         if self.kind == "centering":
-            return self.budget * CENTERING_SHARE
+            return self.budget and get_statistic_cost(self.budget)
         return self._share_budget(self.budget, self.job.rounds)
 
     @property
@@ -222,7 +220,26 @@ class JobProgress(msgspec.Struct, frozen=True):
         if not remaining_count or not self.budget:
             return 1.0
         remaining_share = (remaining_count + 1) / (self._count_releases(self.job.rounds)["train"] + 1)
-        return math.sqrt(min((1 - self.get_spent_cost("train") / self.budget) / remaining_share, 1.0))
+        remaining_cost = max(self.budget - self._get_inherited_cost("train") - self.get_spent_cost("train"), 0.0)
+        return math.sqrt(min(remaining_cost / self.budget / remaining_share, 1.0))
+
+    @property
+    def statistic_key(self) -> str:
+        """The key of the feature statistic that the job computes or reuses, or "" if it can use none."""
+        if not self.job.has_center or self.signed_job is None or self.is_replay_only:
+            return ""
+        return get_statistic_key(self.job, self.signed_job.decode_statement().parameter_digest)
+
+    def describe_statistic(self) -> str:
+        """Return the text for the status and the report, or "" if the job can use no feature statistic."""
+        if not self.statistic_key:
+            return ""
+        if (origin := self.statistic) is None:
+            is_due = self.kind == "centering"
+            return "the feature statistic is due" if is_due else "unwhitened: the job has no feature statistic"
+        effect = "centered and whitened by" if origin.direction_count else "unwhitened, and only centered by"
+        source = "this job" if origin.job_id == self.job_id else f"the earlier job {origin.job_id}"
+        return f"{effect} the feature statistic of {origin.participant_count} hospitals, from {source}"
 
     def compute_round_cost(self, spent_cost: float) -> float:
         """Return the next round's cost after `spent_cost`: the rest, spread over the remaining rounds and one more.
@@ -235,11 +252,12 @@ class JobProgress(msgspec.Struct, frozen=True):
             spent_cost = max(spent_cost, self.max_round_cost)
             share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) * _REPEAT_SHARE
         elif self.kind == "centering":
-            share = max(_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost, 0.0) / 2
-            # The weight of attempt n is about 2 / n. With halving costs, the count would soon be lost in the noise.
-            share *= share / self.max_round_cost if self.budget else 1
+            # Only one attempt is ever revealed, so all of them together cost as much as one.
+            share = self.max_round_cost - spent_cost
         else:
-            share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
+            share = self._share_budget(
+                self.budget - self._get_inherited_cost(self.split) - spent_cost, self.remaining_round_count
+            )
         return min(max(share, 0.0), self.max_round_cost)
 
     @property
@@ -255,13 +273,21 @@ class JobProgress(msgspec.Struct, frozen=True):
 
     def describe_round_cost(self, weight_limit: float) -> RoundCost:
         """Return the log's bound on the next round, in which no hospital exceeds the plan's `weight_limit`."""
-        if self.is_released_once:
+        if self.kind == "centering":
+            cost_ratio = float(weight_limit == 1)
+        elif self.is_released_once:
             cost_ratio = estimate_weight(weight_limit) ** 2
         else:
             cost_ratio = weight_limit * max(weight_limit, self.min_charged_weight)
         is_spread = not self.is_released_once and self.kind != "centering"
         remaining_share = self._share_budget(1.0, self.remaining_round_count) if is_spread else 1.0
-        return RoundCost(self.job_id, self.split, self.budget, self.max_round_cost * cost_ratio, remaining_share)
+        # What a centering round leaves unused makes the log charge all of its attempts once.
+        unused_cost = (
+            self.budget - self.max_round_cost if self.kind == "centering" else self._get_inherited_cost(self.split)
+        )
+        return RoundCost(
+            self.job_id, self.split, self.budget, self.max_round_cost * cost_ratio, remaining_share, unused_cost
+        )
 
     def charge_attempts(self, closed_round_count: int) -> "JobProgress":
         """Advance `spent_costs` by the attempts at the next round, up to the job's `closed_round_count`."""
@@ -287,7 +313,6 @@ class JobProgress(msgspec.Struct, frozen=True):
         return replace(
             self.charge_attempts(max(summary.closed_round_count, self.closed_round_count + 1)),
             round_count=self.round_count + 1,
-            centering_count=self.centering_count + (self.kind == "centering"),
             training_count=self.training_count + (self.kind == "training"),
             last_round_id=summary.round_id,
             counted_round_id=None,
@@ -312,10 +337,13 @@ class JobProgress(msgspec.Struct, frozen=True):
             return budget * _TEST_SHARE
         return budget * own_count / (max(self._count_releases(round_count)[self.split], 1) + 1)
 
+    def _get_inherited_cost(self, split: Split) -> float:
+        """Return the budget that the job leaves unspent, so that its epsilon covers a reused statistic too."""
+        if split != "train" or self.statistic is None or self.statistic.job_id == self.job_id or not self.budget:
+            return 0.0
+        return min(self.statistic.cost, get_statistic_cost(self.budget))
+
     def _needs_centering(self) -> bool:
-        if not self.job.has_center or self.training_count:
-            return False
         # With hospital-level noise on the whole vector, the error of the center would exceed its norm.
-        if self.job.hospital_level == "vector":
-            return False
-        return not self.centering_update_count and self.centering_count < _CENTERING_ATTEMPT_COUNT
+        can_release = self.job.has_center and self.job.hospital_level != "vector"
+        return can_release and not self.round_count and self.statistic is None

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 
 from padsum.learning import bounded_statistics, encoding, head, optimizers, step_gain
 from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, LabelResult, compute_label_results
+from padsum.learning.feature_statistic.estimate import estimate_statistic
+from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost
+from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.optimizers import MAX_MAGNITUDE
@@ -18,7 +21,7 @@ from padsum.learning.quantizer import Quantizer, iterate_chunks
 from padsum.learning.trainer import FloatArray
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
-from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, estimate_weight
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT
 
 Arrays: TypeAlias = Mapping[str, FloatArray]
 RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
@@ -43,7 +46,12 @@ def apply_round(
         progress = replace(progress, plugin_failures=_add_failure_signal(base, signal_total, summary, quantizer))
     match base.kind:
         case "centering":
-            return apply_centering(base, progress, arrays, total, summary, quantizer.step)
+            # With any lower limit, the sum is only noise, and the job goes on without a statistic.
+            return (
+                _apply_centering(base, progress, arrays, total, summary, quantizer)
+                if weight_limit == 1
+                else (progress, {})
+            )
         case "training":
             progress = replace(
                 progress,
@@ -67,28 +75,21 @@ def apply_round(
             return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
 
 
-def apply_centering(
-    base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
+def _apply_centering(
+    base: JobProgress,
+    progress: JobProgress,
+    arrays: Arrays,
+    total: IntegerVector,
+    summary: RoundSummary,
+    quantizer: Quantizer,
 ) -> RoundResult:
-    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
-    # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
-    weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
-    total_weight = progress.centering_weight + weight
-    feature_sum = values[:-1]
-    # The James-Stein estimate: a sum that is mostly noise gives a center near 0.
-    squared_norm = math.fsum(value * value for value in feature_sum.tolist())
-    feature_sum *= max(1 - len(feature_sum) * deviation * deviation / max(squared_norm, 1e-30), 0.0)
-    parameters = arrays["parameters"].copy()
-    center = parameters[: len(feature_sum)]
-    center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
-    center[:] = np.clip(center_sum / total_weight, -1, 1)
-    if base.job.hospital_level == "off":
-        # The count divides every later step, and a repeated round has scaled it down.
-        total_weight /= estimate_weight(encoding.get_weight_limit(summary.encoding))
-    update_count = progress.centering_update_count + summary.participant_count
-    progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
-    progress = replace(progress, centering_round_id=summary.round_id)
-    return progress, {"parameters": parameters}
+    values, _ = encoding.build_statistic_layout(base).decode_total(total, quantizer.step)
+    count, cost = summary.participant_count, get_statistic_cost(base.budget)
+    statistic = estimate_statistic(values, quantizer.get_sum_deviation(count) * quantizer.step, base.job.feature_count)
+    origin = StatisticOrigin(base.job_id, summary.round_id, count, len(statistic.directions), cost)
+    weight = min(2 * statistic.pair_count, float(count * base.job.max_hospital_weight))
+    progress = replace(progress, statistic=origin, centering_weight=weight, centering_update_count=count)
+    return progress, adopt_statistic(arrays, statistic)
 
 
 def apply_training(

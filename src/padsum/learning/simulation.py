@@ -19,7 +19,8 @@ from padsum.masking.policy import create_policy
 from padsum.masking.task import IntegerVector
 from padsum.protocol.leader.suspects import SuspectSearch
 from padsum.protocol.model import RoundSummary
-from padsum.protocol.weights import PROBE_LIMIT, choose_weight_limit
+from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_size
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit
 
 _MAX_SKIPPED_COUNT = 2000
 
@@ -91,7 +92,7 @@ def simulate_rounds(
 
     suspects, round_id = SuspectSearch(participation.seed), model.progress.closed_round_count
     suspended_ids: set[int] = set()
-    skipped_count = 0
+    skipped_count = lost_count = 0
     while not model.is_finished:
         round_id += 1
         if skipped_count > _MAX_SKIPPED_COUNT:
@@ -118,12 +119,25 @@ def simulate_rounds(
         }
         exact_values = {key: item.values for key, item in contributions.items() if item.values is not None}
         min_participants = max(len(contributions) - participation.margin_count, policy.min_participants)
+        if model.is_release() and weight_limit == 1:
+            if len(contributions) >= (
+                release_size := get_min_release_size(len(contributors), policy.collusion_threshold)
+            ):
+                min_participants = max(min_participants, release_size)
+            elif lost_count < MAX_RELEASE_ATTEMPT_COUNT:
+                # The round is lost before its Close.
+                lost_count, round_id = lost_count + 1, round_id - 1
+                continue
+            else:
+                weight_limit = NEGLIGIBLE_LIMIT
         honest_count = min_participants - policy.collusion_threshold
         encoding = model.plan_encoding(honest_count, weight_limit)
         total = np.zeros(model.task.length, np.int32)
         for hospital_id, contribution in contributions.items():
             total += contributors[hospital_id].encode(contribution, model, encoding, honest_count)
             contributors[hospital_id].record_round_outcome(included=True)
+            if model.is_release(encoding):
+                contributors[hospital_id].statistics.record_release(b"")
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)
         is_rejected = next_model.rejected_round_id == round_id

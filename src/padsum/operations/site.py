@@ -29,6 +29,7 @@ from padsum.config.site import (
 from padsum.config.toml import Table, build_table, encode_table, flatten_table, format_value
 from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
+from padsum.hospital.consent import compute_statistic_code
 from padsum.hospital.daemon_port import find_daemon_port
 from padsum.hospital.status import (
     DaemonState,
@@ -174,11 +175,27 @@ def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
                 f"code={approval_code!r} is not that of the current job, which may have changed; "
                 "run `padsum site review` again"
             )
-    decision = JobDecision(
-        job.job_id, job.approval_code, approval_code is not None, time.time(), _build_settings_table(job)
+    is_approved = approval_code is not None
+    _add_decision(
+        config, JobDecision(job.job_id, job.approval_code, is_approved, time.time(), _build_settings_table(job))
     )
+    return job
+
+
+def decide_statistic(config: HospitalConfig, approval_code: str | None) -> str:
+    """Approve the feature statistic that the current job asks for, or with None refuse it. Return its key."""
+    if not (key := read_job(config).statistic_key):
+        raise PadsumError("the current job asks for no feature statistic")
+    code = compute_statistic_code(key)
+    if approval_code is not None and approval_code.strip().lower() != code:
+        raise ConfigError(f"code={approval_code!r} is not that of the statistic; run `padsum site review` again")
+    # The key has a slash, so it equals no job's ID.
+    _add_decision(config, JobDecision(key, code, approval_code is not None, time.time(), {}))
+    return key
+
+
+def _add_decision(config: HospitalConfig, decision: JobDecision) -> None:
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(
             transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
         )
-    return job

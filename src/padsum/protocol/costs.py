@@ -25,10 +25,13 @@ class RoundCost(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     budget: Amount
     max_cost: Amount
     remaining_share: Amount
+    unused_cost: Amount = 0.0  # The part of `budget` that the round cannot spend.
 
     def add_cost(self, spent_cost: float) -> float:
         """Return the cost after the upload. It rises with `spent_cost`, so a bound before it gives a bound after it."""
-        return spent_cost + min(self.max_cost, max(self.budget - spent_cost, 0.0) * self.remaining_share)
+        return spent_cost + min(
+            self.max_cost, max(self.budget - self.unused_cost - spent_cost, 0.0) * self.remaining_share
+        )
 
 
 class SplitCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

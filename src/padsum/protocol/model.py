@@ -57,6 +57,9 @@ class Model(Protocol):
 
     def serialize(self) -> bytes: ...
 
+    def is_release(self, encoding: bytes = b"", /) -> bool:
+        """Return whether the next round falls under `protocol.releases`. Without `encoding`, it has full weight."""
+
     def needs_probe(self, sender_ids: Collection[int], /) -> bool:
         """Return whether a noise-only sum should first check these senders, since a spoiled round would lose budget."""
 

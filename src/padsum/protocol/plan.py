@@ -1,5 +1,6 @@
 """The plan of one round."""
 
+from collections.abc import Collection, Set
 from functools import cached_property
 
 import msgspec
@@ -9,6 +10,7 @@ from padsum.masking.layout import Layout, count_key_bytes, get_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.scheme import Scheme
 from padsum.masking.task import Task
+from padsum.protocol.releases import get_release_quorum
 from padsum.protocol.signing import compute_digest, encode_canonically
 
 
@@ -31,6 +33,8 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     timeout_s: float
     encoding: bytes | msgspec.UnsetType = msgspec.UNSET
     skip_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Only in a release: the number of sites that have the data set.
+    site_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @cached_property
     def plan_hash(self) -> bytes:
@@ -44,6 +48,20 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     def confirmation_threshold(self) -> int:
         """The least count above (holder_count + T) / 2: two such sets of holders share an honest one."""
         return (len(self.layout.holder_ids) + self.policy.collusion_threshold) // 2 + 1
+
+    def get_recording_ids(self, participant_ids: Collection[int]) -> set[int]:
+        """Return the sites that record and confirm a release, whether or not they are holders."""
+        return set(participant_ids) if self.site_count else set()
+
+    def has_quorum(self, confirmer_ids: Set[int], participant_ids: Collection[int]) -> bool:
+        """Return whether the confirmations of `confirmer_ids` allow holders to unmask the list."""
+        if len(confirmer_ids) < self.confirmation_threshold:
+            return False
+        quorum = get_release_quorum(self.site_count, self.policy.collusion_threshold) if self.site_count else 0
+        return (
+            len(confirmer_ids & set(self.layout.holder_ids)) >= self.confirmation_threshold
+            and len(confirmer_ids & self.get_recording_ids(participant_ids)) >= quorum
+        )
 
     def count_key_bytes(self, scheme: Scheme) -> int:
         """Return the key that all contributors are asked to draw."""

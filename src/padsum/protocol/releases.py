@@ -9,6 +9,8 @@ before their Close and whatever the coordinators claim about them. See journal/d
 import math
 from typing import Final
 
+# After this many lost rounds in a row, a job goes on without its release, since a shorter list may still succeed.
+MAX_RELEASE_ATTEMPT_COUNT: Final = 8
 _MIN_LISTED_SHARE: Final = 0.75
 
 

@@ -67,6 +67,17 @@ def test_a_patient_moves_the_values_by_at_most_one(monkeypatch, feature_count, c
     assert 0.95 < np.max(changes) <= 1 + 1e-6
 
 
+@pytest.mark.parametrize("patient_count", [2 * values.MAX_PAIR_COUNT + 2, 20_000])
+@pytest.mark.parametrize("prevalence", [0.02, 1])
+def test_large_sites_have_equal_weights_whatever_their_size_and_prevalence(patient_count, prevalence):
+    generator = np.random.default_rng(0)
+    labels = (generator.random((patient_count, 1)) < prevalence).astype(np.int8)
+    result = compute_values(Examples(generator.normal(1, size=(patient_count, 4)).astype("f"), labels), 4)
+    assert np.linalg.norm(result[:5]) == pytest.approx(values.CENTER_WEIGHT * values.MAX_CENTER_NORM)
+    assert result[5:].reshape(4, 4).trace() == pytest.approx(values.MOMENT_WEIGHT * values.MAX_PAIR_COUNT / 2**0.5)
+    assert np.linalg.norm(result) < values.MAX_STATISTIC_NORM
+
+
 @pytest.mark.parametrize("row_count", [0, 1])
 def test_a_site_without_a_pair_has_no_moment(row_count):
     result = compute_values(Examples(np.ones((row_count, 4), "f"), np.ones((row_count, 2), np.int8)), 3)

@@ -70,9 +70,9 @@ def test_forged_progress_and_restarts_exceed_neither_the_round_cost_nor_the_budg
     assert 0.8 * progress.budget < np.square(weights).sum() * progress.max_round_cost <= progress.budget * (1 + 1e-12)
 
 
-@pytest.mark.parametrize("kind", ["centering", "test"])
-def test_repeats_of_a_single_release_stay_within_their_share(kind):
-    progress, budget = advance_to(create_model(build_job()), kind).progress, HospitalBudget(LearningSettings(), None, 0)
+def test_repeats_of_a_single_release_stay_within_their_share():
+    progress = advance_to(create_model(build_job()), "test").progress
+    budget = HospitalBudget(LearningSettings(), None, 0)
     assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(7 / 6)
 
 
@@ -106,7 +106,7 @@ def test_hospital_whose_budget_a_lying_leader_has_spent_declines():
             upload_update(contributor, model, model.plan_encoding(10, weight_limit))
 
 
-@pytest.mark.parametrize("kind", ["centering", "training", "evaluation", "calibration", "test"])
+@pytest.mark.parametrize("kind", ["training", "evaluation", "calibration", "test"])
 @pytest.mark.parametrize("weight_limit", [1.0, 0.4, 0.05])
 def test_repeats_cannot_make_the_weights_in_a_list_differ_by_more_than_two(kind, weight_limit):
     progress, weights = advance_to(create_model(build_job()), kind).progress, []
@@ -121,7 +121,7 @@ def test_repeats_cannot_make_the_weights_in_a_list_differ_by_more_than_two(kind,
     assert weight_limit / 2 <= min(weights) <= max(weights) <= weight_limit
 
 
-@pytest.mark.parametrize("kind", ["centering", "training", "test"])
+@pytest.mark.parametrize("kind", ["training", "test"])
 def test_honest_leader_finds_a_limit_after_any_number_of_lost_rounds(kind):
     progress = advance_to(create_model(build_job()), kind).progress
     budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(20)]

@@ -89,6 +89,8 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
             else f"{progress.clipped_fraction:.1%} of the values clipped"
         ),
     )
+    if statistic := progress.describe_statistic():
+        yield "Features", statistic
     if status.epsilon is None:
         yield "Privacy", "differential privacy is OFF: many sums together can reveal a hospital's update"
     else:

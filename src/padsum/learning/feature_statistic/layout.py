@@ -13,7 +13,7 @@ from padsum.masking.task import IntegerVector
 
 # With this step, the quantizer clamps at 10 or more. Spread values reach that only if nearly all of the features'
 # variance lies in one direction, and a clamp never raises the sensitivity.
-MIN_STEP: Final = 0.15
+MIN_CENTERING_STEP: Final = 0.15
 _BLOCK_LENGTH: Final = 2048
 _CHECK_COUNT: Final = 16  # Zeros per block.
 _BLOCK_VALUE_COUNT: Final = _BLOCK_LENGTH - _CHECK_COUNT

@@ -49,6 +49,7 @@ class StatisticRecord:
         # By statistic key. Both cover only the statistics that this process has prepared.
         self._contributions: dict[str, StatisticContribution] = {}
         self._last_plan_hashes: dict[str, bytes] = {}
+        self._failed_keys: set[str] = set()
 
     def prepare_upload(self, key: str, job_id: str) -> None:
         """A site that cannot read or write its record stays out of the statistic, but not out of the job."""
@@ -56,14 +57,19 @@ class StatisticRecord:
             self._store_contribution(key, StatisticContribution(job_id, is_released=False))
         except (OSError, PadsumError) as error:
             logger.error("this site does not contribute to the statistic %r: %s", key, error)
+            self._failed_keys.add(key)
+        else:
+            self._failed_keys.discard(key)
 
     def can_upload(self, key: str) -> bool:
-        return key in self._contributions and not self._contributions[key].is_released and self._is_approved(key)
+        """Before `prepare_upload`, this ignores the file."""
+        is_released = _select_release(self._contributions.get(key)) is not None
+        return not is_released and key not in self._failed_keys and self._is_approved(key)
 
     def begin_upload(self, key: str, plan_hash: bytes) -> None:
         """From now on, this site confirms the list of no earlier plan."""
         with self._lock:
-            if not self.can_upload(key):
+            if key not in self._contributions or not self.can_upload(key):
                 raise PadsumError(f"this site has already contributed to the statistic {key!r}, or has not approved it")
             self._last_plan_hashes[key] = plan_hash
 

@@ -40,6 +40,7 @@ MOMENT_WEIGHT: Final = math.sqrt(1 - CENTER_WEIGHT * CENTER_WEIGHT)
 # Above these bounds, a hospital's weight in the sum is independent of its size.
 MAX_CENTER_NORM: Final = 50.0
 MAX_PAIR_COUNT: Final = 1000
+MAX_STATISTIC_NORM: Final = CENTER_WEIGHT * MAX_CENTER_NORM + MOMENT_WEIGHT * MAX_PAIR_COUNT / math.sqrt(2)
 _BATCH_SIZE: Final = 512
 
 

@@ -36,6 +36,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     logged_costs: dict[Split, Amount] = {}
     is_logged_unprotected: bool = False
     accepted: JobRevision = JobRevision()
+    has_trained: bool = False  # Until then, all of the train split's cost is that of the feature statistic.
 
     @property
     def charged_cost(self) -> float:
@@ -100,6 +101,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             merge_costs(self.logged_costs, other.logged_costs),
             self.is_logged_unprotected or other.is_logged_unprotected,
             max(self.accepted, other.accepted),
+            self.has_trained or other.has_trained,
         )
 
 

@@ -173,7 +173,8 @@ class HospitalBudget:
         round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
         round_count = min(max(round_count, upload_count), _MAX_RESERVED_ROUNDS)
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
-        rest = max(progress.budget - self.ledger.get_job_cost(progress.split, progress.job_id), 0.0)
+        max_cost = cost if progress.kind == "centering" else progress.budget
+        rest = max(max_cost - self.ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
         self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
 
@@ -181,13 +182,13 @@ class HospitalBudget:
         """Return the highest weight that the next upload can have."""
         if not progress.job.privacy.enabled:
             return 1.0
+        if progress.kind == "centering":
+            return float(not self.ledger.get_account(progress.job_id).has_trained)
         cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
         if progress.is_released_once:
             # The model counts a repeat, even for a hospital that missed an attempt under a lower epsilon.
-            cost = min(cost, progress.round_cost)
+            return math.sqrt(min(cost, progress.round_cost) / progress.max_round_cost)
         weight = math.sqrt(cost / progress.max_round_cost)
-        if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
-            return weight
         weight *= min(FULL_WEIGHT_ATTEMPT_COUNT / self._count_attempts(progress), 1)
         return weight * weight / progress.min_charged_weight if weight < progress.min_charged_weight else weight
 
@@ -214,6 +215,8 @@ class HospitalBudget:
         if not progress.job.privacy.enabled:
             return weight
         cost = max(weight * max(weight, progress.min_charged_weight) * progress.max_round_cost, cost_floor)
+        if progress.kind == "centering":
+            cost = min(cost, progress.compute_round_cost(self.ledger.get_job_cost(progress.split, job_id)))
         if self.ledger.get_account(job_id).state != "open" or not self.ledger.charge_cost(progress.split, job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         job = self._jobs[job_id]
@@ -226,6 +229,7 @@ class HospitalBudget:
         if account.state == "seen":
             self._jobs[progress.job_id].has_all_charges = not account.spent_cost
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled
+        account = replace(account, has_trained=account.has_trained or progress.kind == "training")
         return replace(account, state="open", budget=budget, is_unprotected=account.is_unprotected or is_unprotected)
 
     def _count_attempts(self, progress: JobProgress) -> int:

@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
@@ -19,7 +20,6 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 # the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
 _MULTI_LABEL_NORM: Final = 1.2
-_CENTERING_NORM: Final = 50.0
 # A hospital's largest weight in a statistic of one label. Below about twice this, the weight follows the count of the
 # rarer class. The test round needs the highest for its intervals; the others share the validation split's budget.
 _MAX_BALANCED_WEIGHTS: Final = {"evaluation": 4.5, "calibration": 4.5, "test": 8.0}
@@ -85,14 +85,14 @@ def _get_label_factor(job: JobSpec) -> float:
 
 def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     """Return the largest norm of an honest hospital's values in a round of `kind`, in any roster."""
+    if kind == "centering":
+        return MAX_STATISTIC_NORM
     if kind == "training" and not job.clips_patients:
         return 1.0
     if job.bounds_hospital_statistics:
         return 1.0
     if job.hospital_level == "off":
         return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
-    if kind == "centering":
-        return _CENTERING_NORM
     if kind in _MAX_BALANCED_WEIGHTS:
         return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
     # If each hospital adds all of the noise, a sum has at least this many times the variance.

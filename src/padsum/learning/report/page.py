@@ -63,6 +63,7 @@ class Report(msgspec.Struct, frozen=True):
     hospitals: tuple[HospitalParticipation, ...] = ()
     progress: JobProgress | None = None
     statistic_rounds: tuple[StatisticRound, ...] = ()
+    feature_statistic: str = ""
     learning_problem: str | None = None
 
 
@@ -85,6 +86,7 @@ def build_job_report(model: GlobalModel, participation: Participation, prevalenc
         hospitals=participation.list_hospitals(),
         progress=progress,
         statistic_rounds=participation.list_statistic_rounds(),
+        feature_statistic=progress.describe_statistic(),
         learning_problem=find_learning_problem(progress),
     )
 
@@ -118,6 +120,8 @@ def render_page(report: Report) -> bytes:
             add_element(body, "pre", format_history(progress), style="overflow-x:auto")
         else:
             body.append(build_curve(progress))
+        if report.feature_statistic:
+            add_element(body, "p", f"Features: {report.feature_statistic}.")
         add_element(body, "h2", "Privacy")
         add_element(body, "p", _describe_privacy(progress))
         add_element(body, "h2", "Participation")

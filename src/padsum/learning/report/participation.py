@@ -27,7 +27,8 @@ class Participation:
         self.names: dict[int, str] = {}
         self._round_counts: Counter[int] = Counter()
         self._kinds: dict[int | None, RoundKind] = {item.round_id: "evaluation" for item in progress.evaluations}
-        self._kinds[progress.centering_round_id] = "centering"
+        if (origin := progress.statistic) is not None and origin.job_id == progress.job_id:
+            self._kinds[origin.round_id] = "centering"
         if final := progress.final_evaluation:
             self._kinds[final.validation.round_id] = "calibration"
             self._kinds[final.test.round_id if final.test else None] = "test"

@@ -1,6 +1,8 @@
 """A hospital's policy checks. They hold against a leader that lies, so they trust no value that it could choose."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+
+from msgspec import UNSET
 
 from padsum.masking.policy import Policy
 from padsum.masking.scheme import Groups, Scheme, Skips
@@ -8,6 +10,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
+from padsum.protocol.releases import get_min_release_size
 from padsum.protocol.roster import Roster
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
@@ -34,6 +37,12 @@ def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) ->
     # Each hospital would derive a step from the model that it has at the time of masking, which the leader can change.
     if not plan.encoding:
         raise ProtocolError("the plan has no encoding")
+    if plan.site_count != (site_count := len(roster.hospitals) if model.is_release(plan.encoding) else UNSET):
+        raise ProtocolError(f"the plan's site_count={plan.site_count} is not this hospital's {site_count}")
+    if site_count and plan.policy.min_participants < get_min_release_size(site_count, plan.policy.collusion_threshold):
+        raise ProtocolError(
+            f"min_participants={plan.policy.min_participants} is too low for a release with site_count={site_count}"
+        )
     if not 0 < plan.timeout_s <= MAX_ROUND_TIMEOUT_S:
         raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
 
@@ -52,10 +61,14 @@ def check_list(participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan
 
 
 def verify_confirmations(
-    macs: Mapping[int, bytes], list_digest: bytes, plan: RoundPlan, authenticator: Authenticator
+    macs: Mapping[int, bytes],
+    participant_ids: Collection[int],
+    list_digest: bytes,
+    plan: RoundPlan,
+    authenticator: Authenticator,
 ) -> tuple[int, ...]:
-    """Return the holders with a valid MAC on the list. Only one list can have `confirmation_threshold` such."""
-    if outsider_ids := macs.keys() - set(plan.layout.holder_ids):
+    """Return the members with a valid MAC on the list. Only one list can have a quorum of them."""
+    if outsider_ids := macs.keys() - set(plan.layout.holder_ids) - plan.get_recording_ids(participant_ids):
         raise ProtocolError(f"confirmer_ids={sorted(outsider_ids)} are not holders")
     if len(macs) < plan.confirmation_threshold:
         raise ProtocolError(

@@ -54,6 +54,14 @@ class Persist:
 
 
 @dataclass(frozen=True)
+class RecordRelease:
+    """Durably record that the plan releases this site's values. Only if that succeeds, carry out `dependents`."""
+
+    plan_hash: bytes
+    dependents: tuple[Send | RecordEvent, ...]
+
+
+@dataclass(frozen=True)
 class DrawPads:
     """Call `enc_keys`. Answer with `handle_pads`, leaving out the links that failed."""
 
@@ -114,6 +122,7 @@ Effect = (
     | RecordEvent
     | RecordUpdate
     | Persist
+    | RecordRelease
     | DrawPads
     | FetchPads
     | VoidPads

@@ -29,6 +29,7 @@ from padsum.protocol.hospital.effects import (
     InstallRoster,
     Persist,
     RecordEvent,
+    RecordRelease,
     ReportStock,
     Send,
     VoidPads,
@@ -228,9 +229,11 @@ class Hospital:
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
 
     def _address_effect(self, effect: Effect) -> Effect | None:
-        if isinstance(effect, Persist):
+        if isinstance(effect, Persist | RecordRelease):
             dependents = map(self._address_effect, effect.dependents)
-            return Persist(effect.state, tuple(item for item in dependents if isinstance(item, Send | RecordEvent)))
+            return replace(
+                effect, dependents=tuple(item for item in dependents if isinstance(item, Send | RecordEvent))
+            )
         if isinstance(effect, Send) and effect.coordinator_id is None:
             return replace(effect, coordinator_id=self.session.leader_id) if self.session.is_accepted else None
         return effect
@@ -454,6 +457,8 @@ class Hospital:
             plan_round_id=max(self._seen_plan_round_id, self._ended_round_id) if is_ready else 0,
             training_s=self._updates.training_s,
             abstention=self._get_abstention(),
+            # An approval changes the weight of a release without any round.
+            weight=self._updates.get_weight(model) if model is not None and model.is_release() else 1.0,
         )
         # The leader knows that its plan has claimed the update, so that change needs no message.
         sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id

@@ -14,7 +14,16 @@ from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_list, verify_confirmations
-from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, RecordEvent, RecordUpdate, Send, VoidPads
+from padsum.protocol.hospital.effects import (
+    DrawPads,
+    Effect,
+    FetchPads,
+    RecordEvent,
+    RecordRelease,
+    RecordUpdate,
+    Send,
+    VoidPads,
+)
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
@@ -186,28 +195,34 @@ class HospitalRound:
             Send(Acknowledge(self.round_id, usable_ids, missing_ids, (*corrupt_ids, *request.unauthentic_ids))),
         ]
 
-    def confirm_list(self, message: Close) -> tuple[RecordEvent, Send]:
+    def confirm_list(self, message: Close) -> list[Effect]:
         """This process confirms one list per plan, and no other process has the plan's boot nonce."""
-        self._require_holder()
         body = message.entry.body
         if not isinstance(body, RoundClosed) or (body.round_id, body.plan_hash) != (self.round_id, self.plan.plan_hash):
             raise ProtocolError("the participant list belongs to another plan")
         participant_ids = tuple(body.participant_ids)
         if self._participant_ids not in (None, participant_ids):
             raise ProtocolError("this holder has already confirmed another list for this plan")
-        check_list(participant_ids, message.groups, self.plan, self._scheme, self._skips)
+        is_recording = self._hospital_id in self.plan.get_recording_ids(participant_ids)
+        if self.is_holder or not is_recording:
+            self._require_holder()
+            check_list(participant_ids, message.groups, self.plan, self._scheme, self._skips)
         self._participant_ids, self._list_digest = participant_ids, compute_digest(encode_canonically(participant_ids))
         event = ListConfirmed(self.round_id, self.plan.plan_hash, participant_ids, message.groups)
         macs = (self._authenticator.create_mac("list", key, self._list_digest) for key in self.plan.layout.holder_ids)
         # A pad whose tag is still pending is being fetched.
         can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
-        return RecordEvent(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
+        confirmation = RecordEvent(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
+        return [RecordRelease(self.plan.plan_hash, confirmation)] if is_recording else list(confirmation)
 
     def handle_unmask(self, message: Unmask) -> list[Effect]:
+        self._require_holder()
         if self._participant_ids is None:
             raise ProtocolError("this holder has confirmed no list")
-        signer_ids = verify_confirmations(message.macs, self._list_digest, self.plan, self._authenticator)
-        if len(signer_ids) < self.plan.confirmation_threshold:
+        signer_ids = verify_confirmations(
+            message.macs, self._participant_ids, self._list_digest, self.plan, self._authenticator
+        )
+        if not self.plan.has_quorum(set(signer_ids), self._participant_ids):
             rejected_ids = tuple(message.macs.keys() - signer_ids)
             return [self._record_invalid_macs("list", rejected_ids), Send(Reject(self.round_id, rejected_ids))]
         self._signer_ids = signer_ids

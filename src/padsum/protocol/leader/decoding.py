@@ -75,6 +75,8 @@ class Decoder:
         self._observations = observations
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
+        self.confirmer_ids = plan.get_recording_ids(self.participant_ids).union(plan.layout.holder_ids)
+        self.has_quorum = False
         self._responses: dict[int, Segmented] = {}
         self._confirmations: dict[int, bytes] = {}
         # By holder ID: the holders whose MACs it has found invalid.
@@ -83,8 +85,8 @@ class Decoder:
         self._answered_ids: set[int] = set()
 
     @property
-    def has_quorum(self) -> bool:
-        return len(self._confirmations) >= self._plan.confirmation_threshold
+    def holder_ids(self) -> tuple[int, ...]:
+        return self._plan.layout.holder_ids
 
     @property
     def has_most_responses(self) -> bool:
@@ -95,13 +97,15 @@ class Decoder:
         if not {*message.missing_ids, *message.corrupt_ids}.isdisjoint(self.participant_ids):
             self._incomplete_ids.add(holder_id)
 
-    def add_confirmation(self, holder_id: int, message: Confirm) -> None:
-        self._require_holder(holder_id)
-        if len(message.macs) != MAC_BYTES * len(self._plan.layout.holder_ids):
-            raise ProtocolError(f"the confirmation of hospital_id={holder_id} does not have one MAC per holder")
+    def add_confirmation(self, hospital_id: int, message: Confirm) -> None:
+        if hospital_id not in self.confirmer_ids:
+            self._require_holder(hospital_id)
+        if len(message.macs) != MAC_BYTES * len(self.holder_ids):
+            raise ProtocolError(f"the confirmation of hospital_id={hospital_id} does not have one MAC per holder")
         if not message.can_respond:
-            self._incomplete_ids.add(holder_id)
-        self._confirmations[holder_id] = message.macs
+            self._incomplete_ids.add(hospital_id)
+        self._confirmations[hospital_id] = message.macs
+        self.has_quorum = self.has_quorum or self._plan.has_quorum(self._confirmations.keys(), self.participant_ids)
 
     def add_rejection(self, holder_id: int, message: Reject) -> None:
         self._require_holder(holder_id)
@@ -109,7 +113,8 @@ class Decoder:
 
     def build_unmask(self, holder_id: int) -> Unmask | None:
         """Return the confirmations for this holder, or None if those that it has not rejected are too few."""
-        if len(self._confirmations.keys() - self._rejected_ids.get(holder_id, ())) < self._plan.confirmation_threshold:
+        valid_ids = self._confirmations.keys() - self._rejected_ids.get(holder_id, ())
+        if not self._plan.has_quorum(valid_ids, self.participant_ids):
             return None
         index = self._plan.layout.holder_ids.index(holder_id)
         return Unmask(self._plan.round_id, {key: get_mac(macs, index) for key, macs in self._confirmations.items()})
@@ -139,10 +144,9 @@ class Decoder:
 
     def can_finish(self, reachable_ids: Set[int]) -> bool:
         """Return whether the answers so far and those that `reachable_ids` may still send suffice."""
-        responder_ids = (reachable_ids - self._incomplete_ids) | self._responses.keys()
-        return (
-            self._scheme.can_unmask(self.participant_ids, responder_ids)
-            and len(reachable_ids | self._confirmations.keys()) >= self._plan.confirmation_threshold
+        responder_ids = ((reachable_ids & set(self.holder_ids)) - self._incomplete_ids) | self._responses.keys()
+        return self._scheme.can_unmask(self.participant_ids, responder_ids) and self._plan.has_quorum(
+            reachable_ids | self._confirmations.keys(), self.participant_ids
         )
 
     def can_decode(self) -> bool:

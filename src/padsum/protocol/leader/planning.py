@@ -19,11 +19,13 @@ from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
+from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_size
 from padsum.protocol.stock_reports import decode_stock_report
-from padsum.protocol.weights import PROBE_LIMIT, choose_weight_limit, is_weight_low
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.settings import MAX_RETRY_S
 
 
 class RoundPlanner:
@@ -86,6 +88,7 @@ class RoundPlanner:
             timing.get_usual_upload_time(),
             timing.split_timeout(timeout_s)[0],
         )
+        scheduler.failures.is_unrepeatable = model.is_release()
         decision = scheduler.plan_next_round(
             now,
             partial(compute_pad_bytes, task),
@@ -106,10 +109,25 @@ class RoundPlanner:
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision
+        sender_ids, min_participants = decision.layout.contributor_ids, decision.min_participants
+        is_probe, weight_limit = self.draw is not None and self.draw.is_probe, self.weight_limit
+        site_count = len(sessions.member_ids)
+        release_size = max(get_min_release_size(site_count, self._policy.collusion_threshold), self._min_participants)
+        can_release = (
+            len(set(sender_ids) - self._low_weights.keys()) >= release_size
+            and scheduler.failures.consecutive_loss_count < MAX_RELEASE_ATTEMPT_COUNT
+        )
+        if not model.is_release() or is_probe or can_release:
+            is_probe = is_probe or model.needs_probe(sender_ids)
+        elif wait := self._await_release(release_size, now):
+            return wait
+        else:
+            weight_limit = NEGLIGIBLE_LIMIT
         self.overlap, self._blocked_since, self._invites_all = decision.overlap, math.inf, False
-        is_probe = (self.draw is not None and self.draw.is_probe) or model.needs_probe(decision.layout.contributor_ids)
-        self.is_probe, weight_limit = is_probe, PROBE_LIMIT if is_probe else self.weight_limit
-        self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
+        self.is_probe = is_probe
+        is_release = model.is_release() and not is_probe and weight_limit == 1
+        min_participants = max(min_participants, release_size) if is_release else min_participants
+        self._policy = msgspec.structs.replace(self._policy, min_participants=min_participants)
         return create_planned_round(
             round_id=round_id,
             term=self._term,
@@ -120,8 +138,23 @@ class RoundPlanner:
             layout=decision.layout,
             boot_nonces=sessions.get_boot_nonces(decision.layout.member_ids),
             timeout_s=timeout_s,
-            encoding=model.plan_encoding(self._policy.min_honest_participants, weight_limit),
+            encoding=model.plan_encoding(
+                self._policy.min_honest_participants, PROBE_LIMIT if is_probe else weight_limit
+            ),
+            site_count=site_count if is_release else msgspec.UNSET,
         )
+
+    def _await_release(self, release_size: int, now: float) -> Wait | None:
+        """Give missing sites the time of any statistic round. Then a round without weight ends the job's attempt."""
+        refusing_ids = {key for key, item in self._sessions.abstentions.items() if item in ("refused", "left")}
+        possible_count = len(set(self._sessions.member_ids) - self._low_weights.keys() - refusing_ids)
+        if possible_count < release_size or now >= self._scheduler.quorum.get_deadline(
+            requires_full_participation=True
+        ):
+            return None
+        self.next_decision_at = now + self._scheduler.decision_interval_s
+        reason = f"waiting briefly for {release_size} hospitals, which the feature statistic needs"
+        return Wait(reason, WaitCause.READINESS, now + MAX_RETRY_S)
 
     def _record_blocking_wait(self, wait: Wait, now: float) -> None:
         """Give up exclusions that have long left no feasible round. They return if none is feasible without them."""

@@ -41,11 +41,13 @@ class ClosedRound:
         self._too_few_since = math.inf
         self._awaited_ids: set[int] = set()
 
-    def add_holders(self, holder_ids: Collection[int]) -> list[Effect]:
-        """Return the messages so far, for holders that are connected with the boot nonce of the plan."""
-        self._connected_ids.update(holder_ids)
-        self._waiting_ids.update(holder_ids)
-        return [Send(tuple(holder_ids), self.decoder.close_message), *self._send_unmasks()] if holder_ids else []
+    def add_members(self, member_ids: Collection[int]) -> list[Effect]:
+        """Return the messages so far, for members that are connected with the boot nonce of the plan."""
+        if not (confirmer_ids := self.decoder.confirmer_ids.intersection(member_ids)):
+            return []
+        self._connected_ids |= confirmer_ids
+        self._waiting_ids |= confirmer_ids.intersection(self.decoder.holder_ids)
+        return [Send(tuple(sorted(confirmer_ids)), self.decoder.close_message), *self._send_unmasks()]
 
     def handle_disconnect(self, hospital_id: int) -> None:
         self._connected_ids.discard(hospital_id)

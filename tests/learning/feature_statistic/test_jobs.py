@@ -1,0 +1,121 @@
+"""The feature statistic in whole jobs: its round, its cost and its reuse."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.datasets.partition import partition_dataset
+from padsum.errors import PadsumError
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.encoding import STATISTIC_LENGTH, get_training_task
+from padsum.learning.job import JobSpec, PrivacySettings
+from padsum.learning.model import GlobalModel, ModelError, create_model, load_model
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.protocol.costs import PrivacyCosts
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT
+from tests.support.learning import (
+    NO_PRIVACY,
+    advance_to,
+    build_contributor,
+    build_dataset,
+    build_job,
+    seed_noise,
+    upload_update,
+)
+
+
+@pytest.fixture(autouse=True)
+def seeded_noise():
+    with seed_noise(np.random.default_rng(0)):
+        yield
+
+
+def run_job(model, dropout_count=0):
+    """Return the last model, and hospital 0's cost by its ledger and by the log."""
+    contributors, costs = create_contributors(model.job, partition_dataset(build_dataset(), 16)), PrivacyCosts()
+    for saved in simulate_rounds(model, contributors, Participation(dropout_count)):
+        costs = costs.add_round(saved.base_model.get_round_cost(saved.encoding), saved.exact_values)
+    logged_cost = costs.select_site_costs([0])[model.job_id].costs["train"]
+    return saved.model, contributors[0].ledger.get_job_cost("train", model.job_id), logged_cost
+
+
+def test_the_statistic_and_the_training_of_either_job_fit_into_one_budget():
+    first, *first_costs = run_job(create_model(build_job()))
+    second_start = load_model(create_model(build_job()).reuse_statistic(load_model(first.serialize())).serialize())
+    assert not second_start.is_release()
+    second, *second_costs = run_job(second_start)
+    budget, origin = first.progress.budget, first.progress.statistic
+    for cost in (*first_costs, *(cost + origin.cost for cost in second_costs)):
+        assert 0.95 * budget < cost <= budget
+    assert second.progress.statistic == origin
+    assert second.progress.describe_statistic().endswith(f"of 16 hospitals, from the earlier job {first.job_id}")
+    np.testing.assert_array_equal(second.statistic.pack_values(), first.statistic.pack_values())
+    np.testing.assert_array_equal(second.parameters[: second.job.feature_count], first.statistic.center)
+    assert second.update_job(replace(second.job, rounds=50)).statistic is not None
+
+
+def test_a_job_without_three_quarters_of_the_sites_finishes_unwhitened():
+    model, _, _ = run_job(create_model(build_job()), dropout_count=5)
+    assert model.is_finished and model.statistic is None
+    assert model.progress.describe_statistic() == "unwhitened: the job has no feature statistic"
+
+
+def test_a_statistic_fits_only_its_backbone():
+    with pytest.raises(ModelError, match="cannot take"):
+        create_model(build_job(backbone="other")).reuse_statistic(advance_to(create_model(build_job()), "training"))
+
+
+def test_a_reused_statistic_changes_no_signed_parameter_but_an_empty_center():
+    first, _, _ = run_job(create_model(build_job(rounds=3)))
+    parameters = first.parameters * np.float32(0.5)
+    warm_start = create_model(build_job(), parameters).reuse_statistic(first)
+    np.testing.assert_array_equal(warm_start.parameters, parameters)
+    build_contributor().check_job(warm_start)
+    model = create_model(build_job()).reuse_statistic(first)
+    with pytest.raises(JobRefusedError, match="initial parameters"):
+        build_contributor().check_job(GlobalModel(model.progress, model._arrays | {"parameters": first.parameters}))
+
+
+def test_uploads_and_crashes_before_a_close_cost_one_statistic(tmp_path):
+    model = create_model(build_job())
+    for _ in range(5):
+        contributor = build_contributor(tmp_path)
+        upload_update(contributor, model)
+        upload_update(contributor, model)
+    assert contributor.ledger.get_job_cost("train", model.job_id) == pytest.approx(
+        model.progress.max_round_cost, rel=1e-5
+    )
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_the_cost_of_training_does_not_pay_for_a_later_statistic(tmp_path, is_restarted):
+    model, contributor = create_model(build_job(rounds=5)), build_contributor(tmp_path)
+    upload_update(contributor, advance_to(model, "training"))
+    with pytest.raises(PadsumError, match="affords weight=0"):
+        upload_update(build_contributor(tmp_path) if is_restarted else contributor, model)
+
+
+@pytest.mark.parametrize("weight_limit", [NEGLIGIBLE_LIMIT, 0.999])
+def test_after_its_release_a_site_sends_only_noise_in_any_job(weight_limit):
+    contributor = build_contributor(dataset=build_dataset())
+    upload_update(contributor, create_model(build_job()))
+    contributor.statistics.record_release(b"")
+    model = create_model(build_job())
+    assert contributor.get_weight(model) == 0
+    with pytest.raises(PadsumError, match="already contributed"):
+        upload_update(contributor, model)
+    symbols = upload_update(contributor, model, round_encoding := model.plan_encoding(10, weight_limit))
+    assert symbols.std() == pytest.approx(model.build_quantizer(round_encoding).get_sum_deviation(1), rel=0.03)
+    assert contributor.ledger.get_job_cost("train", model.job_id) == 0
+
+
+@pytest.mark.parametrize("privacy", [NO_PRIVACY, PrivacySettings(epsilon=500), PrivacySettings(hospital_level="off")])
+def test_a_weaker_job_releases_no_weaker_statistic_for_later_ones(privacy):
+    default, weaker = (create_model(job).build_quantizer() for job in (build_job(), build_job(privacy=privacy)))
+    assert weaker.noise_deviation == pytest.approx(default.noise_deviation, rel=0.01)
+
+
+@pytest.mark.parametrize("fields", [{}, {"feature_count": 16_384}, {"coordinate_fraction": 0.01}, {"bits": 2}])
+def test_the_round_has_about_the_bytes_of_the_largest_other_round(fields):
+    job = JobSpec(**fields)
+    assert create_model(job).task.length < max(get_training_task(job).length * job.bits / 8, STATISTIC_LENGTH) + 2048
