@@ -206,25 +206,30 @@ def invert_bytes(path, offset, count):
     path.write_bytes(data)
 
 
-@pytest.mark.parametrize(
-    "byte_count",
-    [
-        1,
-        pytest.param(
-            16, marks=pytest.mark.xfail(reason="no disk holds the frame's entry", strict=True, raises=DamagedLogError)
-        ),
-    ],
-)
-async def test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied(tmp_path, byte_count):
+async def damage_only_log(tmp_path, byte_count):
+    """Damage entry 16 of 30. Return the records after it."""
     async with RoundStore(tmp_path / "source") as source:
         await append_entries(source, 30)
         records = await source.read_records(17, 14)
     path = source.segments.get_path(9)
     invert_bytes(path, path.stat().st_size - byte_count, byte_count)
+    return records
 
-    async with RoundStore(source.directory) as source, RoundStore(tmp_path / "target") as target:
+
+async def test_entries_after_a_wrong_byte_of_the_only_log_can_be_copied(tmp_path):
+    records = await damage_only_log(tmp_path, 1)
+    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "target") as target:
         await copy_log(target, LocalSource(source), 30, source.head_state.head_hash, None)
         assert await target.read_records(17, 14) == records
+
+
+async def test_entries_after_a_destroyed_one_stay_on_their_disk_but_cannot_be_copied(tmp_path):
+    records = await damage_only_log(tmp_path, 16)
+    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "target") as target:
+        with pytest.raises(DamagedLogError, match="first_index=9"):
+            await copy_log(target, LocalSource(source), 30, source.head_state.head_hash, None)
+        assert source.damaged_range == (9, 16) and target.head_state.index < 16
+        assert await source.read_records(17, 14) == records
 
 
 @pytest.mark.parametrize("first_index", [1, 9])

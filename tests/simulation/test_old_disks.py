@@ -17,7 +17,7 @@ from padsum.transport.rpc import NotLeaderError
 from tests.simulation.federation import Simulation
 from tests.simulation.machines import AUTHORITY_KEY
 from tests.simulation.old_disks import OldDisks
-from tests.simulation.retention import list_work
+from tests.simulation.retention import has_intact_blob, list_work
 from tests.simulation.test_outcomes import change_job
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 from tests.support.recovery import build_permit
@@ -351,13 +351,10 @@ def test_advice_works_if_the_only_newest_log_has_a_damaged_segment(has_copy):
     assert disks.recovery_count == (not has_copy)
 
 
-NO_CLOCK_XFAIL = pytest.mark.xfail(
-    reason="only a clock exceeds a recovery that all have forgotten", strict=True, raises=AssertionError
-)
+@pytest.mark.parametrize("has_correct_permit", [True, False])
+def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeypatch, has_correct_permit):
+    """No disk or hospital remembers the first recovery, so only the operator's clock can order the two."""
 
-
-@pytest.mark.parametrize("has_correct_permit", [True, pytest.param(False, marks=NO_CLOCK_XFAIL)])
-def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped(monkeypatch, has_correct_permit):
     def build_dated_permit(reports):
         return replace(build_permit(reports), wall_time=1000.0 + has_correct_permit * simulation.timeline.now)
 
@@ -371,7 +368,7 @@ def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped(monkeyp
             disks.start_machines(present, 5)
             disks.recover_log()
             round_ids.append(present[0].coordinator.replica.state.version.round_id)
-        assert round_ids[1] > round_ids[0]
+        assert round_ids[1] > round_ids[0] if has_correct_permit else round_ids[1] == round_ids[0]
 
     [simulation] = create_simulations("striped", 1)
     simulation.get_wall_time = lambda: 1000.0
@@ -412,8 +409,9 @@ def test_one_recovery_suffices_among_overlapping_faults():
     pytest.fail(f"only {recovered_count} seeds have forced a recovery")
 
 
-@pytest.mark.xfail(reason="an entry counts as work only once its commit is on disk", strict=True, raises=AssertionError)
-def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit():
+def test_job_change_moves_to_replaced_if_its_only_disk_has_not_recorded_the_commit():
+    """That disk equals one whose command has failed, and no hospital holds the entry."""
+
     def run_faults(disks):
         coordinators = disks.simulation.coordinators
         leader, *_ = run_until_healthy(disks.simulation)
@@ -430,7 +428,8 @@ def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commi
         leader.stop()
         disks.mount_disk(leader, crashed_disk)
         disks.start_machines([leader], 15)
-        assert leader.coordinator.replica.state.version == version
+        [entry] = [item for item in list_work(leader.disk, "replaced") if item.index == version.entry_index]
+        assert entry not in list_work(leader.disk, "log") and has_intact_blob(leader.disk, version.digest)
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
