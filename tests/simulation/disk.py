@@ -1,10 +1,21 @@
 """An in-memory disk, in place of `padsum.storage`. A completed write is durable; an interrupted one is torn."""
 
+import contextlib
 import errno
 import fnmatch
 import io
+from collections.abc import Callable
+from typing import NamedTuple
 
 from padsum.replication.disk import Disk as ReplicaDisk
+
+
+class ReadFault(NamedTuple):
+    """Each read, listing or status call whose path `matches` fails with EIO, or returns only at `end_time`."""
+
+    is_hung: bool
+    end_time: float
+    matches: Callable[[str], bool]
 
 
 class Disk:
@@ -16,6 +27,9 @@ class Disk:
         self.free_bytes = 2**40
         self.latency_s = 0.001
         self.is_hung = False
+        self.read_faults = []
+        # While a thread runs, this collects the times at which its hung reads end. Otherwise they pause the process.
+        self.thread_resume_times = None
         # If set, this is called during the next write, and must kill the writing process.
         self.interrupt_write = None
         # If set, this gets the disk, a file's name, its completely written content, and its new content or None.
@@ -25,6 +39,22 @@ class Disk:
 
     def draw_latency(self):
         return self.latency_s * self._generator.uniform(0.5, 1.5)
+
+    def apply_read_faults(self, path):
+        for fault in self.read_faults:
+            if not fault.matches(path.text):
+                continue
+            if not fault.is_hung:
+                raise OSError(errno.EIO, "Input/output error")
+            if self.thread_resume_times is None:
+                path.process.pause(fault.end_time - path.process.timeline.now)
+            else:
+                self.thread_resume_times.append(fault.end_time)
+
+    def get_content(self, path):
+        if path.text not in self.files:
+            raise FileNotFoundError(errno.ENOENT, "No such file or directory", path.text)
+        return self.files[path.text]
 
     def restore(self, files):
         self.files = dict(files)
@@ -58,14 +88,17 @@ class Disk:
         self.change_file(path.text, data)
 
     def append(self, path, offset, data):
-        prefix = path.read_bytes()[:offset]
+        prefix = self.get_content(path)[:offset]
         if len(prefix) < offset:
             raise OSError(f"{path} has size_bytes={len(prefix)}; expected at least {offset}")
         self.write(path, prefix + data, prefix + data[: self._generator.randrange(len(data) + 1)], offset)
 
 
 class DiskPath:
-    """The part of `pathlib.Path` that the daemons use, as seen by one process."""
+    """The part of `pathlib.Path` that the daemons use, as seen by one process.
+
+    `exists`, `is_dir` and `glob` hide I/O errors, as they do in Python 3.14.
+    """
 
     def __init__(self, process, text):
         self.process, self.disk, self.text = process, process.machine.disk, text
@@ -98,37 +131,43 @@ class DiskPath:
         return self.name.partition(".")[0]
 
     def exists(self):
-        return self.text in self.disk.files or self.text in self.disk.directories
+        with contextlib.suppress(OSError):
+            self.stat()
+            return True
+        return False
 
     def is_dir(self):
-        return self.text in self.disk.directories
+        return self.exists() and self.text in self.disk.directories
 
     def stat(self):
-        if not self.exists():
-            raise FileNotFoundError(self.text)
+        self.disk.apply_read_faults(self)
+        if self.text not in self.disk.directories:
+            self.disk.get_content(self)
 
     def iterdir(self):
-        names = (path.text.removeprefix(f"{self.text}/").partition("/")[0] for path in self.glob("*"))
-        return [self / name for name in dict.fromkeys(names)]
+        return [self / name for name in dict.fromkeys(name.partition("/")[0] for name in self._list_descendants())]
 
     def read_bytes(self):
-        if self.text not in self.disk.files:
-            raise FileNotFoundError(self.text)
-        return self.disk.files[self.text]
+        self.disk.apply_read_faults(self)
+        return self.disk.get_content(self)
 
     def open(self, mode):
         return io.BytesIO(self.read_bytes())
 
     def unlink(self, missing_ok=False):
         if not missing_ok:
-            self.read_bytes()
+            self.disk.get_content(self)
         if self.process.is_alive and self.text in self.disk.files:
             self.disk.change_file(self.text, None)
 
     def glob(self, pattern):
-        prefix = f"{self.text}/"
-        names = (text.removeprefix(prefix) for text in self.disk.files if text.startswith(prefix))
-        return [self / name for name in names if fnmatch.fnmatchcase(name, pattern)]
+        with contextlib.suppress(OSError):
+            return [self / name for name in self._list_descendants() if fnmatch.fnmatchcase(name, pattern)]
+        return []
+
+    def _list_descendants(self):
+        self.disk.apply_read_faults(self)
+        return [text.removeprefix(f"{self.text}/") for text in self.disk.files if text.startswith(f"{self.text}/")]
 
 
 def write_durably(path, data):

@@ -20,7 +20,8 @@ from tests.simulation.loop import Timeline
 from tests.simulation.machines import AUTHORITY_KEY, AggregatorMachine, CoordinatorMachine, HospitalMachine
 from tests.simulation.network import Network
 from tests.simulation.patches import patch_product
-from tests.simulation.retention import RetentionChecker, RetentionFaults
+from tests.simulation.read_faults import READ_FAULT_KINDS, ReadFaults
+from tests.simulation.retention import RetentionChecker
 
 PROGRESS_TIMEOUT_S = 45.0
 LONG_FAULT_PERIOD_S = 40
@@ -83,10 +84,12 @@ class Simulation:
         self.retention = RetentionChecker(self.timeline, self.checker)
         for disk in disks:
             disk.observe_write = self.retention.observe_write
-        self.faults = RetentionFaults(self, fault_kinds)
+        self.faults = ReadFaults(self, fault_kinds)
         # These faults take long, so only a tenth of the seeds adds one to its kinds.
         if (drawn := random.Random(f"retention {seed}")).random() < 0.1:
             self.faults.extra_kinds = [drawn.choice(("damaged_blob", "damaged_checkpoint", "missed_prune"))]
+        drawn = random.Random(f"reads {seed}")
+        self._read_fault_kinds = [drawn.choice(READ_FAULT_KINDS)] if drawn.random() < 0.2 else []
         self.signed_roster = None
         # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
         self.quarantine_end_time = 0.0
@@ -142,6 +145,7 @@ class Simulation:
     def _run_random_faults(self):
         # One seed in twenty is long, so that faults also hit the recovery from earlier ones.
         end_time = LONG_FAULT_PERIOD_S if self.is_long else self.generator.choice((5,) * 12 + (8,) * 7 + (20,))
+        self.faults.extra_kinds += self._read_fault_kinds
         self.faults.schedule_faults(self.generator.choice((0.0, 1.5, 1.5, 1.5)), end_time - 1)
         self.run_until_faults_end(end_time)
 

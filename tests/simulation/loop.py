@@ -175,7 +175,13 @@ class Process(asyncio.AbstractEventLoop):
         await asyncio.sleep(delay_s)
         while self.machine.disk.is_hung:
             await asyncio.sleep(HUNG_POLL_S)
-        return function(*arguments)
+        resume_times = self.machine.disk.thread_resume_times = []
+        try:
+            return function(*arguments)
+        finally:
+            self.machine.disk.thread_resume_times = None
+            if resume_times and self.is_alive:
+                await asyncio.sleep(max(resume_times) - self.get_local_time())
 
     async def create_connection(self, create_protocol, host, port, **options):
         return await self.machine.network.connect(self, create_protocol, host)

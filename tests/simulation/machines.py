@@ -10,6 +10,7 @@ from padsum.config.keys import KeySettings, KeyShard
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import HospitalEnvironment, run_hospital
 from padsum.protocol.signing import Signer
+from padsum.replication.errors import DiskReadError
 from padsum.transport.tls import Address
 from tests.simulation.devices import DeviceClient
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath, write_durably
@@ -18,6 +19,7 @@ from tests.simulation.key_faults import FaultyKeyClient
 from tests.simulation.loop import Process
 
 AUTHORITY_KEY = b"authority"
+RESTART_DELAY_S = 2.0
 UNLOGGED_EVENTS = (events.PadsReceived, events.PadsUsed, events.BlobWritten, events.BlobsReplicated)
 
 
@@ -39,7 +41,7 @@ class Machine:
         self.transfer_s = 0.0
         # While set, each connection stalls from its first upload on.
         self.drops_large_packets = False
-        self.process = None
+        self.process = self._restart = None
         self.network.machines[self.name] = self
 
     def start(self):
@@ -49,11 +51,26 @@ class Machine:
             process.exit_callbacks.append(partial(self.network.close_endpoints, process))
             self.simulation.processes.append(process)
             observer = SimpleNamespace(record=partial(self._record_event, process), record_update=lambda *_: None)
-            process.start(self.run_daemon(process, observer))
+            self._has_started = False
+            process.start(self._supervise_daemon(process, observer))
+
+    async def _supervise_daemon(self, process, observer):
+        """A read error may end a start, which systemd then repeats. Every other exit is a violation."""
+        try:
+            await self.run_daemon(process, observer)
+        except* (OSError, DiskReadError):
+            if self._has_started or not process.is_alive:
+                raise
+            self.simulation.faults.counts["failed_starts"] += 1
+            process.kill()
+            timeline = self.simulation.timeline
+            self._restart = timeline.schedule(timeline.now + RESTART_DELAY_S, None, self.start)
 
     def stop(self, *, is_power_loss=False):
         self.is_powered = self.is_powered and not is_power_loss
         self.process.kill(is_power_loss=is_power_loss)
+        if self._restart is not None:
+            self._restart.cancel()
 
     def build_config(self, process, **fields):
         simulation = self.simulation
@@ -75,6 +92,7 @@ class Machine:
 
     def _record_event(self, process, event):
         if process.is_alive:
+            self._has_started = self._has_started or not isinstance(event, events.NodeStarted)
             self.handle_event(process, event)
             if self.simulation.is_verbose and not isinstance(event, UNLOGGED_EVENTS):
                 self.simulation.log(f"{self.name} {event!r:.300}")
