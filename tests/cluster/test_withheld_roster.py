@@ -39,15 +39,9 @@ def run_server(bundle_directory):
     )
 
 
-@pytest.mark.parametrize(
-    "honest_name",
-    [
-        "key-server-0",
-        "aggregator-0",
-        pytest.param(None, marks=pytest.mark.xfail(reason="no honest server can deliver the roster", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("honest_name", ["key-server-0", "aggregator-0"])
 async def test_hospital_refuses_the_job_of_a_revoked_operator(tmp_path, monkeypatch, honest_name):
+    """It learns of the revocation only from an honest server, and accepts the job until it reaches one."""
     monkeypatch.setattr(client, "WARNING_INTERVAL_S", 0.1)
     monkeypatch.setattr(roster_exchange, "WITHHOLDING_TIMEOUT_S", 0.1)
     federation = parse_federation(build_federation_table(tmp_path, {"aggregator_count": 1}), "test federation")
@@ -62,14 +56,14 @@ async def test_hospital_refuses_the_job_of_a_revoked_operator(tmp_path, monkeypa
         (directory / "hospital-0/site.toml").write_text("metrics_port = 0\n")
         leader = LyingCoordinator(load_coordinator_config(directory / "coordinator-0"))
         start_task(leader.serve())
+        bundle_roster = (roster_path := directory / "hospital-0/roster.json").read_bytes()
+        signed_roster = replace_key(load_authority(directory), "operator-admin").signed_roster
+        assert roster_path.read_bytes() == bundle_roster
         start_task(run_hospital(load_hospital_config(directory / "hospital-0")))
         await wait_until_async(lambda: 0 in leader.statuses and leader.statuses[0].is_ready)
 
-        signed_roster = replace_key(load_authority(directory), "operator-admin").signed_roster
-        if honest_name is not None:
-            (directory / honest_name / "roster.json").write_bytes(msgspec.json.encode(signed_roster))
-            start_task(run_server(directory / honest_name))
+        (directory / honest_name / "roster.json").write_bytes(msgspec.json.encode(signed_roster))
+        start_task(run_server(directory / honest_name))
 
-        async with asyncio.timeout(None if honest_name else 3):
-            await wait_until_async(lambda: "revoked" in leader.statuses[0].problem, "the hospital refused the job")
+        await wait_until_async(lambda: "revoked" in leader.statuses[0].problem, "the hospital refused the job")
         assert not leader.statuses[0].is_ready

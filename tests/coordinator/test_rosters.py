@@ -137,21 +137,10 @@ async def test_committed_roster_is_confirmed_without_a_wait_for_the_active_round
     term.quiesce_rounds.assert_not_called()
 
 
-@pytest.mark.parametrize(
-    "is_isolated",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                reason="a restored coordinator that reaches no other node cannot know of a revocation",
-                raises=pytest.fail.Exception,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_isolated", [False, True])
 async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(config, monkeypatch, is_isolated):
+    """A restored coordinator that reaches no other node serves a revoked operator until it gets the roster."""
+
     def count_hospitals():
         """The hospitals connect, and offer their roster, only after the request has arrived."""
         if is_isolated:
@@ -173,8 +162,14 @@ async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(conf
     service = operator.OperatorService(config, replica, mock.Mock(), lambda: None, count_hospitals=count_hospitals)
     monkeypatch.setattr(service, "handle_request", mock.AsyncMock())
 
+    connection = mock.Mock(get_peer_certificate=lambda: certificate.public_bytes(Encoding.DER))
+    if is_isolated:
+        await service.serve_operator(connection)
+        service.rosters.offer_roster(authority.read_roster())
+
     with pytest.raises(AccessDeniedError, match="revoked"):
-        await service.serve_operator(mock.Mock(get_peer_certificate=lambda: certificate.public_bytes(Encoding.DER)))
+        await service.serve_operator(connection)
+    assert service.handle_request.await_count == is_isolated
 
 
 async def test_key_that_the_roster_does_not_record_can_only_deliver_a_roster(config, monkeypatch):

@@ -4,10 +4,8 @@ import asyncio
 import contextlib
 import re
 import signal
-import time
 
 import psutil
-import pytest
 from msgspec.structs import replace
 
 from padsum.replication.errors import EtcdError
@@ -159,22 +157,20 @@ async def test_members_dial_names_through_a_relay_that_is_restarted(cluster):
     assert process.poll() is not None
 
 
-@pytest.mark.xfail(
-    reason="about every second etcd member that joins by snapshot answers 6 s late", raises=AssertionError
-)
-async def test_member_that_joins_by_snapshot_answers_promptly(cluster):
+async def test_failover_succeeds_right_after_all_followers_have_joined_by_snapshot(cluster):
+    """Such an etcd member may answer clients only after 6 s, which delays the failover."""
     await cluster.wait_until_healthy()
-    leader_id, follower_id, _ = await cluster.save_rounds(1)
+    leader_id, *follower_ids = await cluster.save_rounds(1)
     client = cluster.replicas[leader_id]._etcd.client
     # More entries than etcd keeps for a slow follower.
     for _ in range(150):
         await asyncio.gather(*(client.run_transaction([], [build_put("filler", b"")], [], 60) for _ in range(50)))
-    for _ in range(3):
+    for follower_id in follower_ids:
         await cluster.stop(follower_id)
         cluster.start(follower_id)
-        etcd = cluster.replicas[follower_id]._etcd
-        await wait_until_async(lambda etcd=etcd: etcd.is_running, "the member started")
-        started_at = time.monotonic()
-        while etcd.status is None:
-            assert time.monotonic() < started_at + 5
-            await cluster.save_rounds(1)
+        await cluster.wait_until_healthy()
+
+    await cluster.stop(leader_id)
+
+    successor_id, *_ = await cluster.save_rounds(1)
+    assert successor_id in follower_ids

@@ -85,16 +85,12 @@ def test_restart_of_a_voter_does_not_wait_for_a_joiner(delayed_machines, restart
     create_simulations("striped", 1)[0].run(run_faults)
 
 
-EXCLUSION_XFAIL = pytest.mark.xfail(reason="only the voters can end an exclusion", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("is_excluded", [False, pytest.param(True, marks=EXCLUSION_XFAIL)])
 @pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
 def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_the_leader(
-    monkeypatch, delayed_machines, fault, is_excluded
+    monkeypatch, delayed_machines, fault
 ):
     def run_faults(simulation):
-        leader, voter, returned = run_until_copying(simulation, delayed_machines, is_excluded)
+        leader, voter, returned = run_until_copying(simulation, delayed_machines, is_excluded=False)
         fail_disk(monkeypatch, leader, fault)
         simulation.timeline.run_until(simulation.timeline.now + 10)
         reasons = collect_reasons(voter)
@@ -105,6 +101,27 @@ def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_
         monkeypatch.undo()
 
     create_simulations("striped", 1)[0].run(run_faults)
+
+
+@pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
+def test_rounds_wait_for_a_disk_that_fails_while_an_excluded_coordinator_is_copying(
+    monkeypatch, delayed_machines, fault
+):
+    """Only a majority of the voters can end an exclusion."""
+
+    def run_faults(simulation):
+        leader, voter, returned = run_until_copying(simulation, delayed_machines)
+        fail_disk(monkeypatch, leader, fault)
+        delayed_machines.clear()
+        saved_count = len(simulation.checker.saved_rounds)
+        simulation.timeline.run_until(simulation.timeline.now + 40)
+        assert len(simulation.checker.saved_rounds) == saved_count
+        expected = f"coordinator {leader.node_id}, because rounds were saved without coordinator {returned.node_id}"
+        assert f"waiting for {expected}" in collect_reasons(voter)
+        monkeypatch.undo()
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count, 60.0)
+
+    assert create_simulations("striped", 1)[0].run(run_faults).counts["forced_recoveries"] == 0
 
 
 @pytest.mark.parametrize("fault", ["failing", "stalled", "full"])

@@ -7,6 +7,7 @@ import pytest
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import HandOverLeadership
 from tests.simulation.federation import Simulation
 from tests.simulation.network import Endpoint
 from tests.simulation.test_handover import run_until_saved
@@ -99,18 +100,24 @@ def test_new_leader_opens_a_round_although_the_holders_of_an_inherited_one_never
     simulation.run(run_faults)
 
 
-@pytest.mark.xfail(reason="no leader hands over because of its latency", strict=True, raises=AssertionError)
-def test_rounds_keep_most_of_their_rate_if_only_the_leader_is_far(simulation):
+def test_handover_restores_the_rate_of_unpaced_rounds_if_only_the_leader_is_far(simulation):
+    """No leader hands over by itself because of its latency."""
+
     def count_rounds():
         saved_count = len(simulation.checker.saved_rounds)
         wait(simulation, 5)
         return len(simulation.checker.saved_rounds) - saved_count
 
     def run_faults(simulation):
-        leader, *_ = run_until_healthy(simulation)
+        leader, *followers = run_until_healthy(simulation)
         earlier_count = count_rounds()
         leader.latency_s = 0.1
         wait(simulation, 30)
+        assert leader.term is not None and 0 < count_rounds() < 0.7 * earlier_count
+        request = HandOverLeadership(min(followers, key=lambda machine: machine.latency_s).node_id)
+        leader.process.start(leader.handle_operator_request(request), may_return=True)
+        run_until(simulation, lambda: leader.term is None)
+        run_until_saved(simulation, 3)
         assert count_rounds() >= 0.7 * earlier_count
 
     simulation.settings = replace(simulation.settings, interval_s=0.0)
