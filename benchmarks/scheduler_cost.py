@@ -17,7 +17,7 @@ from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import PlannedRound, RoundResult
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import LinkStock
+from padsum.scheduling.stock import LinkStock, StockTable
 
 HUB_COUNT = 64
 ROUND_COUNT = 12
@@ -29,7 +29,7 @@ def measure_steps(hospital_count: int, rate_sigma: float, dead_fraction: float) 
     generator, samples = np.random.default_rng(0), defaultdict(list)
     rates = 10_000 * generator.lognormal(0, rate_sigma, (HUB_COUNT, hospital_count))
     rates *= generator.random(rates.shape) >= dead_fraction
-    scheduler = Scheduler(create_policy(hospital_count), RoundSettings(interval_s=0))
+    scheduler = Scheduler(create_policy(hospital_count), RoundSettings(interval_s=0), StockTable())
     sizer, table = partial(compute_pad_bytes, Task("training", 150_000, 127)), scheduler.availability
     table.set_members(range(hospital_count), 0)
 
@@ -43,7 +43,9 @@ def measure_steps(hospital_count: int, rate_sigma: float, dead_fraction: float) 
         for hospital_id in range(hospital_count):
             peer_ids = np.arange(hospital_id + 1, hospital_count * (hospital_id < HUB_COUNT))
             link_rates = rates[min(hospital_id, HUB_COUNT - 1), peer_ids]
-            scheduler.observe_stock(hospital_id, peer_ids, LinkStock(age_s * link_rates, link_rates), now, 10**6)
+            stock = LinkStock(age_s * link_rates, link_rates)
+            scheduler.stock.start_session(hospital_id)
+            scheduler.stock.record_report(hospital_id, peer_ids, stock, now, 3.0, 2 * scheduler.required_pad_bytes)
 
     for round_id in range(1, ROUND_COUNT + 1):
         now, order = 100.0 * round_id, generator.permutation(hospital_count)

@@ -21,7 +21,7 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.machine import Leader
-from padsum.protocol.log import LogState
+from padsum.protocol.log import JobState, LogState
 from padsum.protocol.messages import BudgetReport, Hello, Status, StockReport
 from padsum.replication.messages import ReplicaStatus, ReplicationStatus
 
@@ -40,17 +40,18 @@ def time_operation(description, operation):
 
 def create_leader(config, hospital_count, hub_count):
     model, now, generator = create_model(JobSpec()), get_monotonic_time() + 3600, np.random.default_rng(0)
-    state = LogState(signed_roster=config.signed_roster, job_status="running")
+    state = LogState(signed_roster=config.signed_roster, jobs={model.job_id: JobState("running")})
     leader = Leader(1, state, ModelHistory(model), {}, config.policy, config.rounds, now)
     for hospital_id in range(hospital_count):
         leader.handle_hello(hospital_id, Hello(1, bytes(16), True, 1, model.digest), now)
         status = Status(0, model.task.task_id, True, budget=BudgetReport(generator.uniform(1, 9)))
         rates = generator.uniform(5e3, 15e3, (hospital_count - 1 - hospital_id) * (hospital_id < hub_count))
-        report = StockReport(0, 1, *(values.astype("<f4").tobytes() for values in (100 * rates, rates)))
+        report = StockReport((), 1, *(values.astype("<f4").tobytes() for values in (100 * rates, rates)))
         for message in (status, report):
             leader.handle_message(hospital_id, message, now)
     time_operation(
-        "plan a round, for comparison", lambda: leader.planner.plan_round(1, model, leader.get_live_ids(now), 25.0, now)
+        "plan a round, for comparison",
+        lambda: leader.job.planner.plan_round(1, model, leader.job.get_live_ids(now), 25.0, now),
     )
     return leader
 

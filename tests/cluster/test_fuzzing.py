@@ -97,7 +97,7 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
                 return
             connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
             connection.send(messages.encode_message(messages.Status(round_id, task_id, True)))
-            connection.send(messages.encode_message(messages.StockReport(round_id, 1, stock, stock)))
+            connection.send(messages.encode_message(messages.StockReport((round_id,), 1, stock, stock)))
 
 
 @pytest.mark.parametrize("hospital_id", range(FUZZED_HOSPITAL_COUNT))

@@ -175,7 +175,7 @@ async def test_split_plans_are_refused(coordinator, sites, scheme):
     coordinator.send_manifests([VICTIM_ID], plan, manifests)
     await expect_invalid_parts(coordinator, sites, [VICTIM_ID], WITHOUT_VICTIM_IDS)
     coordinator.send_plan([VICTIM_ID], plan)
-    await expect_refusals(coordinator, sites, [VICTIM_ID], "does not exceed the last round_id")
+    await expect_refusals(coordinator, sites, [VICTIM_ID], "has already accepted round_id")
 
 
 @both_schemes

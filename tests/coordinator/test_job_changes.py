@@ -8,7 +8,7 @@ from padsum.coordinator import job_changes, operator, requests
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.coordinator.models import ModelStore
 from padsum.learning.model import create_model, sign_update
-from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, ModelVersion
+from padsum.protocol.log import Entry, JobChanged, JobState, LogRecovered, LogState, ModelVersion
 from padsum.replication.errors import BlobUnavailableError
 from tests.support.learning import build_job
 
@@ -21,7 +21,7 @@ async def end_job(leadership, state, models):
 async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_model(monkeypatch, status):
     monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
     entry = Entry(9, b"", 1, 0, 0.0, LogRecovered(100_000, is_forced=True))
-    state = LogState(job_status=status, version=ModelVersion(100_000, 9, b"digest"), version_entry=entry)
+    state = LogState(jobs={"": JobState(status, version=ModelVersion(100_000, 9, b"digest"), version_entry=entry)})
     leadership, models = mock.AsyncMock(), mock.AsyncMock()
     models.get_history.side_effect = BlobUnavailableError
     models.find_recoverable_model.return_value = mock.Mock(digest=b"digest", job_id="ab", serialize=lambda: b"model")
@@ -35,7 +35,7 @@ async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_mo
 def recovered_state(monkeypatch):
     monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
     entry = Entry(9, b"", 1, 0, 0.0, LogRecovered(100_000, is_forced=True))
-    return LogState(job_status="running", version=ModelVersion(100_000, 9, b"last"), version_entry=entry)
+    return LogState(jobs={"": JobState("running", version=ModelVersion(100_000, 9, b"last"), version_entry=entry)})
 
 
 def build_model_store(accepted_loss, remaining_digest):
@@ -88,7 +88,7 @@ async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(recove
     bodies += [JobChanged("running", key, is_new_job=False) for key in b"first second third fourth last".split()]
 
     async def iterate_entries(*_):
-        for body in reversed([*bodies, recovered_state.version_entry.body]):
+        for body in reversed([*bodies, recovered_state.job.version_entry.body]):
             yield mock.Mock(body=body)
 
     leadership, models = mock.AsyncMock(), build_model_store(loss, b"third")
@@ -107,7 +107,7 @@ async def test_stopped_job_can_be_signed_again_but_not_changed():
         await operator.OperatorService._change_job(mock.Mock(), term, request)
 
     model = create_model(build_job())
-    leader = mock.Mock(state=LogState(job_status="stopped"), history=mock.Mock(model=model))
+    leader = mock.Mock(state=LogState(jobs={"": JobState("stopped")}), job=mock.Mock(history=mock.Mock(model=model)))
     term = mock.AsyncMock(leader=leader)
 
     with pytest.raises(requests.JobStateError, match="is stopped"):

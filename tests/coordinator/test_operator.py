@@ -9,7 +9,7 @@ from padsum.coordinator.requests import GetModel, GetStatus, JobStateError, SetJ
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.accounting import compute_spent_epsilon
-from padsum.protocol.log import LogState
+from padsum.protocol.log import JobState, LogState
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
 from tests.support.learning import advance_model
@@ -39,8 +39,8 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
 
 def create_job_service(tmp_path, model, closed_round_count=0):
     term = mock.AsyncMock()
-    term.quiesce_rounds, term.leader.history.model = contextlib.nullcontext, model
-    term.leader.state = LogState(job_status="running", job_closed_round_count=closed_round_count)
+    term.quiesce_rounds, term.leader.job.history.model = contextlib.nullcontext, model
+    term.leader.state = LogState(jobs={"": JobState("running", closed_round_count=closed_round_count)})
     replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, get_unverified_reason=lambda: None)
     return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
 

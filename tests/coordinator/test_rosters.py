@@ -116,7 +116,9 @@ async def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
 
 async def test_roster_change_that_loses_its_term_goes_to_the_next_leader(config, monkeypatch):
     membership.remove_member(authority := load_authority(config.bundle_directory.parent), "coordinator-2")
-    term = mock.MagicMock(leader=mock.Mock(state=LogState(signed_roster=config.signed_roster), history=None))
+    term = mock.MagicMock(
+        leader=mock.Mock(state=LogState(signed_roster=config.signed_roster), job=mock.Mock(history=None))
+    )
     term.commit_change = mock.AsyncMock(side_effect=ReplicationError("the outcome is unknown"))
     term.quiesce_rounds = contextlib.nullcontext
     service = operator.OperatorService(config, mock.Mock(state=LogState()), mock.Mock(), lambda: term)

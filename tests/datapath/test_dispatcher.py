@@ -89,7 +89,7 @@ def test_leader_refuses_a_revoked_key_that_an_aggregator_with_an_older_roster_re
     assert leader.sessions.get_session(0)
     roster = replace(leader.sessions.roster, version=2, revoked_keys=(key_digest,))
 
-    leader.handle_change(replace(leader.state, signed_roster=sign_roster(roster, AUTHORITY)), None)
+    leader.handle_change(replace(leader.state, signed_roster=sign_roster(roster, AUTHORITY)), None, 0.0)
 
     relay.dispatcher.poll(0.0)
     assert not leader.sessions.get_session(0)
@@ -156,8 +156,8 @@ def test_late_hello_of_an_earlier_session_does_not_replace_the_current_one(relay
 def test_leader_survives_an_aggregator_that_sends_random_notices(seed):
     script, fuzzer, decoded_count = Script(), Fuzzer(seed), 0
     script.delay_messages(Upload)
-    script.run_until(lambda: script.leader.round and len(script.updates) == HOSPITAL_COUNT)
-    relay, round_id = Relay(script.leader), script.leader.round.plan.round_id
+    script.run_until(lambda: script.leader.job.round and len(script.updates) == HOSPITAL_COUNT)
+    relay, round_id = Relay(script.leader), script.leader.job.round.plan.round_id
     uploads = [item for _, item in script._in_transit if isinstance(item, Upload)]
     for hospital_id in range(HOSPITAL_COUNT):
         relay.start_session(hospital_id, round_ids=(round_id,))
@@ -193,5 +193,5 @@ def test_new_leader_admits_the_responses_to_an_inherited_round():
     script.run_until(lambda: script.state.closed_entries)
     idle_limit_bytes = Relay(Script().leader).aggregator.get_frame_limit()
     script.replace_leader()
-    expected_bytes = idle_limit_bytes + get_max_message_bytes(script.leader.round.scheme)
+    expected_bytes = idle_limit_bytes + get_max_message_bytes(script.leader.job.round.scheme)
     assert Relay(script.leader).aggregator.get_frame_limit() == expected_bytes

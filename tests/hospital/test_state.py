@@ -7,7 +7,7 @@ from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import ModelVersion
 from tests.support.sites import iterate_bit_flips
 
-STATE = DurableState(ModelVersion(7, 21, bytes(32)))
+STATE = DurableState({"a1": ModelVersion(7, 21, bytes(32))})
 
 
 def test_state_is_read_back(tmp_path):
@@ -26,11 +26,12 @@ def test_truncated_file_counts_as_an_empty_disk(tmp_path):
 
 
 def test_unknown_format_version_is_refused(tmp_path):
-    (tmp_path / STATE_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 2, "state": []}))
-    with pytest.raises(PadsumError, match="format_version=2"):
+    (tmp_path / STATE_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 3, "state": []}))
+    with pytest.raises(PadsumError, match="format_version=3"):
         read_state(tmp_path)
 
 
 def test_flipped_bit_changes_no_version(tmp_path):
     write_state(tmp_path, STATE)
-    assert {read_state(tmp_path) for _ in iterate_bit_flips(tmp_path / STATE_FILE_NAME)} == {STATE, DurableState()}
+    states = {repr(read_state(tmp_path)) for _ in iterate_bit_flips(tmp_path / STATE_FILE_NAME)}
+    assert states == {repr(STATE), repr(DurableState())}

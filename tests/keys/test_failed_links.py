@@ -38,7 +38,7 @@ def test_link_that_fails_at_its_higher_end_has_no_key_until_that_end_reports_aga
     def report(hospital_id, failed_peer_ids=()):
         peer_ids = np.arange(hospital_id + 1, 4)
         stock = LinkStock(np.full(len(peer_ids), 500.0), np.full(len(peer_ids), 10.0), 0, failed_peer_ids)
-        table.record_report(hospital_id, peer_ids, stock, 0.0, 0, 3.0, 0)
+        table.record_report(hospital_id, peer_ids, stock, 0.0, 3.0, 0)
 
     def list_empty_links():
         network = table.build_network([0, 1, 2, 3], [], (), 0.0)

@@ -12,7 +12,6 @@ from padsum.protocol.history import ModelHistory
 from padsum.protocol.hospital import effects
 from padsum.protocol.hospital.machine import Hospital, HospitalIdentity
 from padsum.protocol.hospital.updates import Updates
-from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.leader import effects as leader_effects
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member, Roster, sign_roster
@@ -83,20 +82,21 @@ class Script:
                     has_higher_peers=lambda _, key=key: key < self.hub_count,
                 ),
                 roster,
-                Versions(effects.DurableState(), self.load_model),
-                Updates(self._encoder, max_staleness_s=600.0),
+                effects.DurableState(),
+                self.load_model,
+                lambda: Updates(self._encoder, max_staleness_s=600.0),
                 lambda: self.now,
             )
             for key, signer in enumerate(signers)
         ]
         self.state, self.term, self.leader = log.LogState(), 0, None
         self._append_entry(log.RosterChanged(roster))
-        self._append_entry(log.JobChanged("running", self.model_type().digest, is_new_job=True))
+        self._append_entry(log.JobChanged("running", self.model_type().digest, True, self.model_type().job_id))
         self.replace_leader()
 
     def replace_leader(self, clock_offset_s=0.0):
         """Start the next term. Everything in transit is lost."""
-        history = self.leader.history if self.leader else ModelHistory(self.model_type())
+        history = self.leader.job.history if self.leader else ModelHistory(self.model_type())
         self.term += 1
         self._in_transit.clear()
         self.leader = Leader(
@@ -130,7 +130,9 @@ class Script:
     def run_until(self, condition, timeout_s=60.0):
         deadline = self.now + timeout_s
         while not condition():
-            assert self.now < deadline, f"no progress in timeout_s={timeout_s}; the leader has wait={self.leader.wait}"
+            assert self.now < deadline, (
+                f"no progress in timeout_s={timeout_s}; the leader has wait={self.leader.job.wait}"
+            )
             self._run_tick()
 
     def run_for(self, duration_s):
@@ -151,8 +153,8 @@ class Script:
 
     def check_saved_sums(self):
         saved_rounds = self.get_bodies(log.RoundSaved)
-        assert [round_id for round_id, _ in self.leader.history.model.steps] == sorted(saved_rounds)
-        for round_id, total in self.leader.history.model.steps:
+        assert [round_id for round_id, _ in self.leader.job.history.model.steps] == sorted(saved_rounds)
+        for round_id, total in self.leader.job.history.model.steps:
             expected_total = sum(self.updates[round_id, key] for key in saved_rounds[round_id].participant_ids)
             assert list(total) == expected_total.tolist()
 
@@ -220,7 +222,7 @@ class Script:
                 case effects.Persist(_, dependents):
                     self._execute_effects(hospital_id, dependents)
                 case effects.Compute(model):
-                    hospital.handle_contribution(self._encoder.compute(model))
+                    hospital.handle_contribution(effect, self._encoder.compute(model))
                 case effects.ReportStock(peer_ids=peer_ids):
                     hospital.handle_stock(effect, self.read_stock(hospital_id, peer_ids))
                 case effects.DrawPads(peer_ids=peer_ids, size_bytes=size_bytes):

@@ -3,6 +3,7 @@ import dataclasses
 import pytest
 
 from padsum.protocol.leader.acceptance import build_acceptance
+from padsum.protocol.leader.subscriptions import Subscription
 from padsum.protocol.messages import StockReport
 from tests.protocol.scripting import Script
 
@@ -11,7 +12,9 @@ def test_acceptance_names_as_many_saved_rounds_as_can_overlap():
     script = Script()
     script.run_until(lambda: script.state.saved_round_count == 5)
     assert script.state.update_count == 5 * script.hospital_count
-    acceptance = build_acceptance(script.leader.sessions, 0, script.state, None, {})[-1]
+    acceptance = build_acceptance(
+        script.leader.sessions, 0, script.state, script.state.job, Subscription(b""), None, {}
+    )[-1]
     assert (*acceptance.earlier_included_round_ids, acceptance.included_round_id) == (3, 4, 5)
 
 

@@ -20,7 +20,7 @@ def test_log_names_each_data_set_once_and_before_its_first_unmasking():
     script = Script()
     for import_ids in [("a",), ("a", "b")]:
         assert reconnect_hospital(script, 0, import_ids[-1]).import_ids == import_ids[:-1]
-        script.run_until(lambda expected=import_ids: script.state.job_import_ids.get(0) == expected)
+        script.run_until(lambda expected=import_ids: script.state.job.import_ids.get(0) == expected)
         assert any(entry.body.import_ids for entry in script.state.closed_entries)
         script.replace_leader()
         count = script.state.saved_round_count + 5

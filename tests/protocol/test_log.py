@@ -16,75 +16,76 @@ from padsum.protocol.signing import Signer
 SIGNER = Signer(bytes(32))
 ROSTER = Roster("test", 1, (), (Member(0, "coordinator-0", SIGNER.public_key),), 0)
 HOSPITAL_IDS = tuple(range(10))
-JOB = log.JobChanged("running", b"first model", is_new_job=True)
-RESERVATION = log.RoundsReserved(1)
+JOB_ID = "a1"
+JOB = log.JobChanged("running", b"first model", True, JOB_ID)
+RESERVATION = log.RoundsReserved(1, 3)
 ROSTER_CHANGE = log.RosterChanged(sign_roster(ROSTER, SIGNER))
 
 
-def open_round(round_id):
+def create_plan(round_id):
     layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
-    return log.RoundOpened(RoundPlan(round_id, 1, 1, b"", Task("train", 1, 1), Policy(1, 10), layout, {}, 25.0))
+    return RoundPlan(round_id, 1, 1, b"", Task("train", 1, 1), Policy(1, 10), layout, b"", 25.0)
 
 
-def close_round(round_id):
-    return log.RoundClosed(round_id, b"", HOSPITAL_IDS, b"")
+def close_round(round_id, job_id=JOB_ID):
+    return log.RoundClosed(round_id, b"", HOSPITAL_IDS, b"", create_plan(round_id), job_id=job_id)
 
 
-def close_unlogged_round(round_id):
-    return replace(close_round(round_id), plan=open_round(round_id).plan)
+def save_round(round_id, participant_ids=HOSPITAL_IDS, job_id=JOB_ID):
+    return log.RoundSaved(round_id, participant_ids, 1, b"", b"next model", has_checkpoint=False, job_id=job_id)
 
 
-def save_round(round_id, participant_ids=HOSPITAL_IDS):
-    return log.RoundSaved(round_id, participant_ids, 1, b"", b"next model", has_checkpoint=False)
+def abandon_round(round_id, job_id=JOB_ID):
+    return log.RoundAbandoned(round_id, "timeout", job_id=job_id)
 
 
-def create_entry(state, body):
-    return log.create_entry(state, body, 1, 0, 0.0, SIGNER)
+def create_entry(state, body, term=1):
+    return log.create_entry(state, body, term, 0, 0.0, SIGNER)
 
 
-def apply_bodies(*bodies):
-    state = log.LogState()
-    for body in (JOB, *bodies):
-        state = log.apply_entry(state, create_entry(state, body))
+def extend_log(state, *bodies, term=1):
+    for body in bodies:
+        state = log.apply_entry(state, create_entry(state, body, term))
     return state
 
 
+def apply_bodies(*bodies):
+    return extend_log(log.LogState(), JOB, RESERVATION, *bodies)
+
+
 def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
-    abandoned = open_round(1), close_round(1), log.RoundAbandoned(1, "timeout")
-    assert apply_bodies(*abandoned).version.digest == b"first model"
-    assert apply_bodies(*abandoned, open_round(2)).ended_round_id == 1
-    state = apply_bodies(*abandoned, open_round(2), close_round(2), save_round(2))
-    assert state.version == log.ModelVersion(2, state.index, b"next model")
-    assert state.checkpoint.digest == b"first model"
-    assert (state.saved_round_count, state.abandoned_round_count, state.job_closed_round_count) == (1, 1, 2)
-    assert (state.plan, state.ended_round_id, state.last_included_round_ids[9]) == (None, 2, 2)
+    abandoned = close_round(1), abandon_round(1)
+    assert apply_bodies(*abandoned).job.version.digest == b"first model"
+    assert apply_bodies(*abandoned, close_round(2)).job.ended_round_id == 1
+    job = (state := apply_bodies(*abandoned, close_round(2), save_round(2))).jobs[JOB_ID]
+    assert job.version == log.ModelVersion(2, state.index, b"next model")
+    assert job.checkpoint.digest == b"first model"
+    assert (state.saved_round_count, state.abandoned_round_count, job.closed_round_count) == (1, 1, 2)
+    assert (job.active_round_ids, job.ended_round_id, job.get_included_round_id(9)) == ((), 2, 2)
 
 
 @pytest.mark.parametrize(
     ("bodies", "message"),
     [
-        ([open_round(1), open_round(2)], "round_id=1 is active"),
-        ([open_round(1), JOB], "round_id=1 is active"),
-        ([open_round(1), ROSTER_CHANGE], "round_id=1 is active"),
-        ([open_round(1), log.RoundAbandoned(1, ""), open_round(1)], "does not exceed last_round_id=1"),
-        ([open_round(1), close_round(2)], "round_id=2 is not active"),
-        ([open_round(1), close_round(1), close_round(1)], "already closed"),
-        ([open_round(1), save_round(1)], "was not closed"),
-        ([open_round(1), close_round(1), save_round(1, HOSPITAL_IDS[1:])], "was not closed with these"),
-        ([open_round(1), close_round(1), save_round(1), log.RoundAbandoned(1, "")], "round_id=1 is not active"),
-        ([open_round(1), close_round(1), log.RoundAbandoned(1, ""), save_round(1)], "round_id=1 is not active"),
-        ([close_unlogged_round(1)], "reserved_round_id=0"),
-        ([RESERVATION, close_unlogged_round(4)], "reserved_round_id=3"),
-        ([RESERVATION, close_unlogged_round(1), log.RoundsReserved(4)], "below next_round_id=5"),
-        ([RESERVATION, log.RoundsReserved(4), close_unlogged_round(1)], "last_round_id=3"),
-        ([RESERVATION, close_unlogged_round(2), close_unlogged_round(1)], "last_round_id=2"),
-        ([RESERVATION, close_unlogged_round(1), close_unlogged_round(1)], "already closed"),
-        ([RESERVATION, close_unlogged_round(1), close_unlogged_round(2), save_round(2)], "not the first"),
-        ([RESERVATION, close_unlogged_round(1), log.RoundAbandoned(2, "")], "not the first"),
-        ([RESERVATION, close_unlogged_round(1), JOB], "round_id=1 is active"),
+        ([close_round(1), JOB], "round_id=1 is active"),
+        ([close_round(1), ROSTER_CHANGE], "round_id=1 is active"),
+        ([abandon_round(1), close_round(1)], "last_round_id=1"),
+        ([close_round(1), close_round(1)], "already closed"),
+        ([save_round(1)], "round_id=1 is not active"),
+        ([replace(close_round(1), plan=create_plan(2))], "the plan of round_id=2"),
+        ([close_round(1), save_round(1, HOSPITAL_IDS[1:])], "was not closed with these"),
+        ([close_round(1), save_round(1), abandon_round(1)], "round_id=1 is not active"),
+        ([close_round(1), abandon_round(1), save_round(1)], "round_id=1 is not active"),
+        ([close_round(1), close_round(4)], "reserved_round_id=3"),
+        ([log.RoundsReserved(3, 3)], "below next_round_id=4"),
+        ([close_round(2), close_round(1)], "last_round_id=2"),
+        ([close_round(1), close_round(2), save_round(2)], "not the first"),
+        ([close_round(1), abandon_round(2)], "not the first"),
+        ([close_round(1, "b2")], "job_id=b2 is not"),
+        ([log.JobChanged("paused", b"model", False, "b2")], "job_id=b2 is not"),
         ([ROSTER_CHANGE, ROSTER_CHANGE], "version=1 is not newer"),
-        ([open_round(5), log.LogRecovered(4, is_forced=False)], "round_id_floor=4"),
-        ([log.LogRecovered(100, is_forced=False), open_round(100)], "does not exceed last_round_id=100"),
+        ([close_round(3), log.LogRecovered(2, is_forced=False)], "round_id_floor=2"),
+        ([log.LogRecovered(2, is_forced=False), close_round(2)], "last_round_id=2"),
         ([log.AggregatesPruned(2, 0)], "checkpoint_index=2"),
     ],
 )
@@ -94,26 +95,41 @@ def test_invalid_transition_is_refused(bodies, message):
         apply_bodies(*bodies)
 
 
-def test_overlapping_rounds_end_in_order_and_extend_the_reservation():
-    closed = RESERVATION, log.RoundAbandoned(1, "no uploads"), *map(close_unlogged_round, (2, 3, 4))
-    state = apply_bodies(*closed)
-    assert (state.active_round_ids, state.ended_round_id, state.next_round_id) == ((2, 3, 4), 1, 8)
-    state = apply_bodies(*closed, log.RoundsReserved(8), log.RoundAbandoned(2, "timeout"), save_round(3))
+def test_overlapping_rounds_end_in_order_across_blocks_and_terms():
+    closed = apply_bodies(abandon_round(1), log.RoundsReserved(4, 4), *map(close_round, (2, 3, 4)))
+    assert (closed.job.active_round_ids, closed.job.ended_round_id, closed.next_round_id) == ((2, 3, 4), 1, 8)
+    state = extend_log(closed, log.RoundsReserved(8, 3), abandon_round(2), save_round(3), term=2)
     assert [entry.body.round_id for entry in state.closed_entries] == [4]
-    assert (state.version.round_id, state.abandoned_round_count, state.next_round_id) == (3, 2, 11)
-    state = apply_bodies(*closed, log.LogRecovered(100, is_forced=True))
+    assert (state.job.version.round_id, state.abandoned_round_count, state.next_round_id) == (3, 2, 11)
+    with pytest.raises(LogError, match="last_round_id=7"):
+        extend_log(state, close_round(5), term=2)
+    state = extend_log(closed, log.LogRecovered(100, is_forced=True))
     assert (state.closed_entries, state.abandoned_round_count, state.next_round_id) == ((), 4, 101)
 
 
+def test_rounds_are_ordered_only_within_their_job():
+    state = apply_bodies()
+    state = replace(state, jobs={"b2": log.JobState("running")} | state.jobs)
+    pause = log.JobChanged("paused", b"next model", False, JOB_ID)
+    state = extend_log(state, close_round(3), close_round(1, "b2"), save_round(3), pause, save_round(1, job_id="b2"))
+    versions = {job_id: (job.status, job.version.round_id) for job_id, job in state.jobs.items()}
+    assert versions == {JOB_ID: ("paused", 3), "b2": ("running", 1)}
+
+
+def test_first_change_after_an_upgrade_names_the_job_and_keeps_its_implicit_reservation():
+    old_bodies = replace(JOB, job_id=""), log.RoundsReserved(1), close_round(3, ""), save_round(3, job_id="")
+    state = extend_log(log.LogState(), *old_bodies, log.JobChanged("stopped", b"next model", False, JOB_ID))
+    assert (list(state.jobs), state.job.version.round_id, state.next_round_id) == ([JOB_ID], 3, 7)
+
+
 def test_only_a_forced_recovery_abandons_the_closed_round_and_reissues_the_model():
-    closed = open_round(1), close_round(1)
-    state = apply_bodies(*closed, log.LogRecovered(100, is_forced=False), save_round(1))
-    assert (state.version.round_id, state.ended_round_id) == (1, 100)
-    state = apply_bodies(*closed, log.LogRecovered(100, is_forced=True))
-    assert (state.plan, state.version.round_id, state.version.digest) == (None, 100, b"first model")
+    job = apply_bodies(close_round(1), log.LogRecovered(100, is_forced=False), save_round(1)).job
+    assert (job.version.round_id, job.ended_round_id) == (1, 100)
+    job = apply_bodies(close_round(1), log.LogRecovered(100, is_forced=True)).job
+    assert (job.active_round_ids, job.version.round_id, job.version.digest) == ((), 100, b"first model")
 
 
-@pytest.mark.parametrize("change", [{"index": 3}, {"previous_hash": bytes(32)}, {"coordinator_id": 1}, {"term": 2}])
+@pytest.mark.parametrize("change", [{"index": 4}, {"previous_hash": bytes(32)}, {"coordinator_id": 1}, {"term": 2}])
 def test_changed_entry_breaks_its_signature_and_the_chain(change):
     state = apply_bodies()
     entry = create_entry(state, log.TermStarted())

@@ -21,20 +21,20 @@ class SlowScript(Script):
     def _execute_effects(self, hospital_id, pending_effects):
         for effect in pending_effects:
             if hospital_id == 0 and isinstance(effect, Compute):
-                self.trained_at, self._model = self.now + self.TRAINING_S, effect.model
+                self.trained_at, self._request = self.now + self.TRAINING_S, effect
             else:
                 super()._execute_effects(hospital_id, [effect])
 
     def _run_tick(self):
         if self.trained_at is not None and self.now >= self.trained_at:
             self.trained_at = None
-            self.hospitals[0].handle_contribution(self._encoder.compute(self._model))
+            self.hospitals[0].handle_contribution(self._request, self._encoder.compute(self._request.model))
         super()._run_tick()
 
 
 def test_slow_hospital_does_not_set_the_pace_of_a_small_federation():
     script = SlowScript(interval_s=5.0)
-    script.run_until(lambda: 0 in script.state.last_included_round_ids, timeout_s=100)
+    script.run_until(lambda: 0 in script.state.job.included_round_ids, timeout_s=100)
     saved_count = script.state.saved_round_count
     script.run_for(80)
     assert script.state.saved_round_count - saved_count >= 12
@@ -53,7 +53,7 @@ def test_change_of_leader_keeps_the_interval_unless_its_clock_is_far_behind(cloc
 
 def test_inherited_round_is_followed_by_the_interval():
     script = Script(interval_s=20.0)
-    script.run_until(lambda: script.state.closed_entry)
+    script.run_until(lambda: script.state.closed_entries)
     script.replace_leader()
     script.run_for(19)
     assert script.state.saved_round_count == 1
@@ -73,12 +73,12 @@ def test_hospital_whose_policy_refuses_the_next_plan_is_left_out_and_named(polic
     script.hospitals[0]._identity = replace(script.hospitals[0]._identity, policy=policy)
     script.connect_hospital(0)
     script.run_for(2)
-    status = describe_hospitals(script.leader, 1e-5, script.now)[0]
+    status = describe_hospitals(script.leader, script.now)[0]
     assert status.is_available == (expected_problem is None)
     assert (expected_problem or "") in status.problem
     script.leader.is_scheduling_paused = False
     script.run_for(3)
-    assert (script.state.count_missed_rounds(0) > 2) == (expected_problem is not None)
+    assert (script.state.job.count_missed_rounds(0) > 2) == (expected_problem is not None)
     assert not script.get_events(MessageRefused)
 
 
@@ -86,7 +86,7 @@ def test_hospital_whose_policy_refuses_the_next_plan_is_left_out_and_named(polic
 def test_key_of_a_round_that_was_lost_with_its_leader_counts_as_destroyed_once(leader_count):
     script = Script(max_active_rounds=1)
     script.run_until(lambda: script.updates)
-    lost_bytes = script.leader.round.plan.count_key_bytes(script.leader.round.scheme)
+    lost_bytes = script.leader.job.round.plan.count_key_bytes(script.leader.job.round.scheme)
     for _ in range(leader_count):
         script.replace_leader()
         script.run_until(lambda: script.entries[-1].term == script.term)
@@ -103,6 +103,6 @@ def test_forced_recovery_makes_no_hospital_count_as_left_out():
     script.disconnect_hospital(0)
     script._append_entry(LogRecovered(100_000, is_forced=True))
     script.replace_leader()
-    assert {item.missed_round_count for item in describe_hospitals(script.leader, 1e-5, script.now)} == {0}
+    assert {item.missed_round_count for item in describe_hospitals(script.leader, script.now)} == {0}
     script.run_until(lambda: script.state.saved_round_count == 3)
-    assert [script.state.count_missed_rounds(key) for key in (0, 1)] == [1, 0]
+    assert [script.state.job.count_missed_rounds(key) for key in (0, 1)] == [1, 0]

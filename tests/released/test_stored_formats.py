@@ -256,7 +256,7 @@ async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
     kept_paths = [*replica_directory.glob("replaced/*.log"), *replica_directory.glob("blobs/*/*")]
     async with RoundStore(replica_directory) as store, RoundStore(backup_directory) as backup:
         assert store.head_state.head_hash == backup.head_state.head_hash
-        assert store.head_state.version.round_id > 100_000
+        assert store.head_state.job.version.round_id > 100_000
     assert all(path.exists() for path in kept_paths)
 
     seen_ids = SeenKeyIds(release_directory / "federation/hospital-0/data/seen-key-ids", 900)

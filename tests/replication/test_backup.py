@@ -326,7 +326,7 @@ async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(clust
     (tmp_path / "log").rename(directory / "log")
 
     async with RoundStore(directory) as store:
-        assert store.state.version_entry == cluster.saved_entries[-1]
+        assert store.state.job.version_entry == cluster.saved_entries[-1]
 
 
 @pytest.mark.parametrize("has_last_entry", [False, True], ids=["other log", "dead disk"])
@@ -612,7 +612,7 @@ async def test_restore_gives_up_only_the_accepted_entries_from_a_damaged_one_on(
     assert read_tree(backup_directory) == files
     cluster.start()
     leader_id, leadership = await cluster.find_leader()
-    if (closed_entry := cluster.replicas[leader_id].state.closed_entry) is not None:
+    for closed_entry in cluster.replicas[leader_id].state.closed_entries:
         await leadership.commit(RoundAbandoned(closed_entry.body.round_id, "a backup holds no masked sum"))
     await cluster.assert_no_loss()
 

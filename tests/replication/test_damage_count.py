@@ -17,9 +17,7 @@ async def test_full_disk_reports_no_damage_for_a_masked_sum_that_its_peers_have_
     cluster.start(full_id)
     store = (replica := cluster.replicas[full_id])._store
     monkeypatch.setattr(store, "_has_free_bytes", lambda _: False)
-    await wait_until_async(
-        lambda: store.head_state.closed_entry is not None, "the replica had copied the entries without blobs"
-    )
+    await wait_until_async(lambda: store.head_state.closed_entries, "the replica had copied the entries without blobs")
 
     assert await count_damaged_files() == 0
     cluster.get_blob_path(full_id, cluster.saved_entries[0].body.aggregate_digest).unlink()

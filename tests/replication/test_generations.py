@@ -117,7 +117,7 @@ async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(clu
     await force_recovery(cluster)
     leader_id, leadership = await cluster.find_leader()
 
-    assert cluster.replicas[leader_id].state.version.round_id > lost_entry.body.round_id
+    assert cluster.replicas[leader_id].state.job.version.round_id > lost_entry.body.round_id
     assert leadership.term > lost_entry.term
     cluster.start(stopped_id)
     await cluster.assert_no_loss()
@@ -231,7 +231,9 @@ async def test_coordinator_with_the_witnessed_entry_ends_the_veto(cluster, set_w
     cluster.start(leader_id)
 
     for replica in cluster.replicas.values():
-        await wait_until_async(lambda replica=replica: replica.state.closed_entry == closed_entry, "the entry was back")
+        await wait_until_async(
+            lambda replica=replica: replica.state.closed_entries == (closed_entry,), "the entry was back"
+        )
 
 
 @pytest.mark.parametrize(("hospital_count", "is_veto"), [(1, False), (2, True)])
@@ -303,7 +305,7 @@ async def test_withdrawn_entry_is_not_committed_by_a_later_generation(cluster):
     cluster.start(*follower_ids)
 
     await cluster.assert_no_loss()
-    assert replica.state.job_status == "running"
+    assert replica.state.job.status == "running"
 
 
 async def test_idle_leader_reports_witness_while_operators_read(cluster):

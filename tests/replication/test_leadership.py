@@ -31,8 +31,8 @@ async def test_commit_follows_majority_fsync_and_leaves_nothing_behind(cluster):
     )
 
     _, leadership = await cluster.find_leader()
-    with pytest.raises(LogError, match="round_id=99"):
-        await leadership.commit(RoundAbandoned(99, "test"))
+    with pytest.raises(LogError, match="job_id=a1"):
+        await leadership.commit(RoundAbandoned(99, "test", job_id="a1"))
     await asyncio.gather(*(leadership.confirm() for _ in range(200)))
 
 
@@ -62,7 +62,7 @@ async def test_etcd_fences_leader_that_has_not_heard_of_later_term(cluster, oper
         await (leadership.confirm() if operation == "confirm" else save_round(cluster.replicas[leader_id], leadership))
 
     next_leader_id, _ = await cluster.find_leader()
-    assert cluster.replicas[next_leader_id].state.closed_entry == closed_entry
+    assert cluster.replicas[next_leader_id].state.closed_entries == (closed_entry,)
     await cluster.assert_no_loss()
 
 
@@ -80,7 +80,7 @@ async def test_full_disks_stop_rounds_only_without_writable_majority(cluster):
     for _ in range(2):
         with pytest.raises(StorageUnavailableError, match="disk space"):
             await save_round(replica, leadership)
-    assert replica.state.closed_entry == closed_entry
+    assert replica.state.closed_entries == (closed_entry,)
     await cluster.wait_for_reason("waiting for disk space")
 
     full_directories.clear()

@@ -57,7 +57,7 @@ async def follow_with_full_disk(leader, follower):
 
 
 async def damage_checkpoint(leader, follower):
-    follower.disk.files[find_blob_name(follower.disk, follower.state.checkpoint.digest)] = b"damaged"
+    follower.disk.files[find_blob_name(follower.disk, follower.state.job.checkpoint.digest)] = b"damaged"
 
 
 STEPS = {

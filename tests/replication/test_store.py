@@ -120,8 +120,8 @@ async def test_blob_with_wrong_content_is_refused(tmp_path):
 @pytest.mark.parametrize("name", ["progress", "log/000000000001.log"])
 async def test_unknown_format_version_is_refused(tmp_path, name):
     os.mkdir(tmp_path / "log")
-    (tmp_path / name).write_bytes(encode_frame(Versioned(4)))
-    with pytest.raises(FormatVersionError, match="format_version=4"):
+    (tmp_path / name).write_bytes(encode_frame(Versioned(5)))
+    with pytest.raises(FormatVersionError, match="format_version=5"):
         await RoundStore(tmp_path).open()
 
 

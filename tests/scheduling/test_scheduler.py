@@ -10,30 +10,32 @@ from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, RoundResult, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import LinkStock
+from padsum.scheduling.stock import LinkStock, StockTable
 
 SIZER = partial(compute_pad_bytes, Task("training", 150_000, 127))
 HOSPITAL_IDS = range(40)
 
 
 def create_scheduler(stock_bytes=1e7, **settings):
-    scheduler = Scheduler(create_policy(40), RoundSettings(**{"interval_s": 0} | settings))
+    scheduler = Scheduler(create_policy(40), RoundSettings(**{"interval_s": 0} | settings), StockTable())
     scheduler.availability.set_members(HOSPITAL_IDS, 0)
     set_states(scheduler, 0)
     report_stock(scheduler, stock_bytes, now=0)
     return scheduler
 
 
-def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**6, factors=(1.0,) * 40):
+def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_ids=range(100), factors=(1.0,) * 40):
     """`factors` scale the links of each hospital to higher-numbered ones."""
     for hospital_id in HOSPITAL_IDS:
         peer_ids = np.arange(hospital_id + 1, 40)
-        scheduler.observe_stock(
+        scheduler.stock.record_draws(hospital_id, drawn_round_ids)
+        scheduler.stock.record_report(
             hospital_id,
             peer_ids,
             LinkStock(*np.full((len(peer_ids), 2), [stock_bytes, rate]).T * factors[hospital_id]),
             now,
-            drawn_round_id,
+            3.0,
+            2 * scheduler.required_pad_bytes,
         )
 
 
@@ -65,6 +67,8 @@ def run_round(scheduler, now, failed_ids=(), saved=True):
     reserve_round(scheduler, now, layout, now)
     participant_ids = tuple(set(layout.contributor_ids) - set(failed_ids))
     scheduler.finish_round(now, RoundResult(saved, participant_ids, tuple(failed_ids)), now)
+    for hospital_id in HOSPITAL_IDS:
+        scheduler.stock.record_draws(hospital_id, [now])
     return layout
 
 
@@ -99,7 +103,7 @@ def test_open_round_is_debited_also_from_a_report_that_arrives_during_it():
     scheduler = create_scheduler(stock_bytes=20_000)
     layout = plan_layout(scheduler, 0)
     reserve_round(scheduler, 1, layout, 0)
-    report_stock(scheduler, 20_000, now=0.1, drawn_round_id=0)
+    report_stock(scheduler, 20_000, now=0.1, drawn_round_ids=())
     scheduler.finish_round(1, RoundResult(True, layout.contributor_ids, ()), 0.2)
 
     assert plan_layout(scheduler, 0.2).cause is WaitCause.KEY
@@ -225,11 +229,11 @@ def test_each_round_in_flight_has_its_own_reservation():
         scheduler.reserve_round(round_id, layout, pad_bytes, 0)
     assert get_stock_bytes(scheduler) == 7540
 
-    report_stock(scheduler, 8000, now=0.1, drawn_round_id=0)
+    report_stock(scheduler, 8000, now=0.1, drawn_round_ids=())
     assert get_stock_bytes(scheduler) == 7540
 
     scheduler.finish_round(2, RoundResult(True, layout.contributor_ids, ()), 0.2)
-    report_stock(scheduler, 9000, now=0.2, drawn_round_id=1)
+    report_stock(scheduler, 9000, now=0.2, drawn_round_ids=[1])
     assert get_stock_bytes(scheduler) == 8540
 
 
@@ -290,7 +294,7 @@ def test_first_round_waits_for_links_that_are_still_starting():
     scheduler = create_scheduler()
     for hospital_id in range(15):
         peer_ids = np.arange(hospital_id + 1, 40)
-        scheduler.observe_stock(hospital_id, peer_ids, LinkStock(0 * peer_ids, 0 * peer_ids), 0, 0)
+        scheduler.stock.record_report(hospital_id, peer_ids, LinkStock(0 * peer_ids, 0 * peer_ids), 0, 3.0, 0)
 
     assert plan_layout(scheduler, 0).cause is WaitCause.KEY
     assert len(plan_layout(scheduler, 3).contributor_ids) == 25

@@ -1,7 +1,9 @@
 """Draws and injects faults. Each `inject_*` method gets a duration, and registers what ends the fault."""
 
+import asyncio
 import contextlib
 from collections import Counter, defaultdict
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -10,6 +12,7 @@ from padsum.coordinator.requests import ChangeRoster
 from padsum.errors import PadsumError
 from padsum.protocol.log import JobChanged
 from padsum.protocol.roster import sign_roster
+from padsum.protocol.round_messages import Open
 from padsum.protocol.signing import Signer
 from tests.simulation.keys import SHARD_COUNT
 from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
@@ -350,10 +353,29 @@ class Faults:
 
         async def change_job(machine, term):
             async with term.quiesce_rounds():
-                model = term.leader.history.model
+                model = term.leader.job.history.model
                 await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
 
         self._run_at_leaders(change_job)
+
+    def inject_replayed_plan(self, duration_s):
+        """A lying leader abandons a round, and sends its plan again once the hospitals have trained."""
+
+        async def replay_plan(machine, term):
+            send_message = term.dispatcher.send_message
+            if isinstance(send_message, mock.Mock):
+                return
+            with mock.patch.object(term.dispatcher, "send_message", wraps=send_message) as recorder:
+                while not (calls := [call for call in recorder.call_args_list if isinstance(call.args[1], Open)]):
+                    await asyncio.sleep(0.002)
+            round_ = term.leader.rounds[calls[0].args[1].plan.round_id]
+            round_._failure_reason = "the leader lies"
+            async with term.quiesce_rounds():
+                await asyncio.sleep(duration_s)
+                for call in calls:
+                    send_message(*call.args)
+
+        self._run_at_leaders(replay_plan)
 
     def inject_roster_change(self, duration_s):
         """Commit a new version of the roster, with the same members."""

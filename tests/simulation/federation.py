@@ -172,7 +172,7 @@ class Simulation:
     def build_result(self, recovery_time_s):
         timeline, checker = self.timeline, self.checker
         [leader] = [machine.term.leader for machine in self.coordinators if machine.term]
-        checker.check_final_model(leader.history.model.steps)
+        checker.check_final_model(leader.job.history.model.steps)
         if timeline.violation is not None:
             raise timeline.violation
         counts = Counter(
@@ -201,7 +201,7 @@ class Simulation:
         states = Counter(machine.replica_state for machine in self.coordinators)
         leaders = [machine.term.leader for machine in self.coordinators if machine.term]
         if idle_ids or states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
-            waits = [leader.storage_problem or (leader.wait and leader.wait.reason) for leader in leaders]
+            waits = [leader.storage_problem or (leader.job.wait and leader.job.wait.reason) for leader in leaders]
             return f"replica states={dict(states)}, leader waits={waits}, no progress at hospital_ids={idle_ids}"
         return None
 

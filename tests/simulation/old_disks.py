@@ -115,7 +115,7 @@ class OldDisks:
         async def commit_change(term):
             with contextlib.suppress(ReplicationError):
                 async with term.quiesce_rounds():
-                    model = term.leader.history.model
+                    model = term.leader.job.history.model
                     await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
 
         for machine in self.simulation.coordinators:
@@ -158,7 +158,7 @@ class OldDisks:
                 self.recover_log()
         simulation.checker.require(self._has_resumed(round_id), "progress", "the rounds have not resumed")
         [leader] = [machine.term.leader for machine in coordinators if machine.term]
-        is_kept = round_id in dict(leader.history.model.steps)
+        is_kept = round_id in dict(leader.job.history.model.steps)
         simulation.checker.require(is_kept or not is_required, "R1", f"the final model lacks round_id={round_id}")
 
     def _has_fork_at_unseen_round(self):
@@ -176,4 +176,4 @@ class OldDisks:
 
 
 def _get_saved_round_id(machine):
-    return max(machine.coordinator.replica.state.last_included_round_ids.values(), default=0)
+    return machine.coordinator.replica.state.job.saved_round_id

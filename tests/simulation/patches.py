@@ -63,7 +63,7 @@ def _build_replacements(simulation):
         # The simulated operator accepts any earlier model.
         models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
         await end_interrupted_job(leadership, state, models, archive)
-        if (state := leadership._witnesses._store.state).job_status in (None, "stopped"):
+        if (state := leadership._witnesses._store.state).job.status in (None, "stopped"):
             history = await models.get_history(state)
             model = history.model if history else models.load_model(TinyModel().serialize())
             await leadership.commit(JobChanged("running", model.digest, is_new_job=not history), [model.serialize()])

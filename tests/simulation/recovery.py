@@ -138,7 +138,11 @@ class RecoverySimulation(Simulation):
 
     def _require(self, condition, text):
         if not condition:
-            waits = [item.term.leader.wait.reason for item in self.coordinators if item.term and item.term.leader.wait]
+            waits = [
+                item.term.leader.job.wait.reason
+                for item in self.coordinators
+                if item.term and item.term.leader.job.wait
+            ]
             details = f"{self.description}, period_s={self._period_s:.1f}, leader waits={waits}"
             self.timeline.report_violation("recovery", f"{text}: {details}")
             raise self.timeline.violation

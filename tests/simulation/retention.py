@@ -118,7 +118,7 @@ class RetentionFaults(AggregatorFaults):
         """A prune follows before the scrubber has found the damage."""
 
         def damage_and_prune(follower):
-            self._damage_blob(follower, follower.coordinator.replica.state.checkpoint.digest)
+            self._damage_blob(follower, follower.coordinator.replica.state.job.checkpoint.digest)
             self._continue_after(0.01, lambda: self.inject_prune(duration_s), 2)
 
         self._run_when(self._find_follower_with_checkpoint, damage_and_prune, 15.0)
@@ -168,7 +168,7 @@ class RetentionFaults(AggregatorFaults):
         coordinators = self._simulation.coordinators
         if all(machine.is_serving and machine.replica_state in ("leader", "follower") for machine in coordinators):
             followers = [machine for machine in coordinators if machine.replica_state == "follower"]
-            return next((item for item in followers if item.coordinator.replica.state.checkpoint.round_id), None)
+            return next((item for item in followers if item.coordinator.replica.state.job.checkpoint.round_id), None)
         return None
 
     def _damage_blob(self, machine, digest):

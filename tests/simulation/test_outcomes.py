@@ -16,7 +16,7 @@ def change_job(simulation, leader, inject_fault):
         try:
             async with term.quiesce_rounds():
                 inject_fault()
-                model = term.leader.history.model
+                model = term.leader.job.history.model
                 outcomes.append(await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model))
         except ReplicationError as error:
             outcomes.append(str(error))

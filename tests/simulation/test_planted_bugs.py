@@ -66,12 +66,14 @@ def subtract_a_pad_twice(initialize, self, *arguments):
 
 def offer_the_checkpoint(build_acceptance, sessions, hospital_id, state, *arguments):
     messages = build_acceptance(sessions, hospital_id, state, *arguments)
-    return [replace(item, version=state.checkpoint) if isinstance(item, SessionAccepted) else item for item in messages]
+    return [
+        replace(item, version=state.job.checkpoint) if isinstance(item, SessionAccepted) else item for item in messages
+    ]
 
 
-def skip_confirmation(handle_acceptance, self, acceptance):
-    self.is_confirmed = self.is_confirmed or acceptance.version != self.durable.version
-    return handle_acceptance(self, acceptance)
+def skip_confirmation(handle_acceptance, self, acceptance, model):
+    self.is_confirmed = self.is_confirmed or acceptance.version != self.version
+    return handle_acceptance(self, acceptance, model)
 
 
 def skip_the_fence(handle_hello, self, hospital_id, hello, now):
@@ -105,6 +107,9 @@ def skip_missing_pads(mask_update, self, pads, model):
 BUGS = {
     "pads_zeroed_before_masking": Bug("P1", (), {"masking.coder.RoundCoder.mask_update": zero_pads}),
     "update_kept_after_masking": Bug("P1", (), {"protocol.hospital.updates.Updates.take_update": keep_update}),
+    "replay_window_forgets_a_round": Bug(
+        "P1", ("replayed_plan",), {"protocol.hospital.replay_window.ReplayWindow.accept_id": return_constant(None)}
+    ),
     "response_without_a_missing_pad": Bug(
         "P1", ("key_server_restart", "connection_resets"), {f"{ROUND}._find_sender_ids": omit_missing_pads}
     ),
@@ -130,7 +135,7 @@ BUGS = {
         "P4", ("forced_recovery",), REPLICA_BUGS["forced_recovery_skips_only_known_ids"]
     ),
     "acceptance_without_the_rounds_of_this_term": Bug(
-        "P3", ("hospital_crash",), {"protocol.leader.machine.build_acceptance": offer_the_checkpoint}
+        "P3", ("hospital_crash",), {"protocol.leader.job.build_acceptance": offer_the_checkpoint}
     ),
     "version_shown_after_a_restart": Bug(
         "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_acceptance": skip_confirmation}

@@ -93,7 +93,7 @@ def test_new_leader_saves_two_closed_rounds_in_order(simulation):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(Endpoint, "writelines", drop_late_responses)
             run_until(simulation, lambda: len(leader.term.leader.state.closed_entries) > 1)
-        round_ids = leader.term.leader.state.active_round_ids
+        round_ids = leader.term.leader.state.job.active_round_ids
         leader.stop()
         run_until(simulation, lambda: round_ids[-1] in simulation.checker.saved_rounds)
         assert tuple(simulation.checker.saved_rounds)[-2:] == round_ids

@@ -70,7 +70,7 @@ def test_follower_that_cannot_be_dialed_is_named_and_fetches_the_commits(monkeyp
                 simulation.timeline.run_until(simulation.timeline.now + 4)
                 assert leader.coordinator.replica.state.index > state.index
                 assert blocked.coordinator.replica.state.index >= state.index
-                assert find_blob_name(blocked.disk, state.version_entry.body.aggregate_digest)
+                assert find_blob_name(blocked.disk, state.job.version_entry.body.aggregate_digest)
                 assert list_causes(simulation, leader, blocked) == ["coordinator_dial"]
         run_until(simulation, lambda: not list_causes(simulation, leader, blocked))
 
@@ -104,9 +104,9 @@ def test_follower_that_stores_nothing_for_an_unknown_cause_is_named_until_it_has
 def lose_checkpoint_everywhere(simulation):
     """Restart all coordinators without their last checkpoint. Return its digest, file name and content."""
     machines = run_until_healthy(simulation)
-    run_until(simulation, lambda: all(item.coordinator.replica.state.checkpoint.round_id for item in machines))
+    run_until(simulation, lambda: all(item.coordinator.replica.state.job.checkpoint.round_id for item in machines))
     run_until(simulation, lambda: len({item.coordinator.replica._store.head_state.index for item in machines}) == 1)
-    digest = machines[0].coordinator.replica._store.head_state.checkpoint.digest
+    digest = machines[0].coordinator.replica._store.head_state.job.checkpoint.digest
     name = find_blob_name(machines[0].disk, digest)
     for machine in machines:
         machine.stop(is_power_loss=False)

@@ -18,7 +18,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.operations.provision import provision_federation
-from padsum.protocol.log import JobChanged, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
+from padsum.protocol.log import JobChanged, RoundClosed, RoundOpened, RoundSaved
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.signing import compute_digest
 from padsum.replication.disk import Disk
@@ -49,17 +49,15 @@ async def commit_and_store(leadership, body, blobs=()):
 
 async def close_round(replica, leadership, size_bytes=2000):
     """Open and close a round as a leader does, unless a closed one is left over. Return its RoundClosed entry."""
-    if replica.state.job_status is None:
+    if replica.state.job.status is None:
         model = os.urandom(100)
         await leadership.commit(JobChanged("running", compute_digest(model), True), [model])
-    if replica.state.closed_entry is None:
-        if replica.state.plan is not None:
-            await commit_and_store(leadership, RoundAbandoned(replica.state.plan.round_id, "the leader has changed"))
+    if not replica.state.closed_entries:
         opening, masked_sum = build_opening(replica.state.last_round_id + 1, leadership.term), os.urandom(size_bytes)
         await leadership.commit(opening)
         closing = RoundClosed(opening.plan.round_id, opening.plan.plan_hash, HOSPITAL_IDS, compute_digest(masked_sum))
         await commit_and_store(leadership, closing, [masked_sum])
-    return replica.state.closed_entry
+    return replica.state.closed_entries[0]
 
 
 async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False):

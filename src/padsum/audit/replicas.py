@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from padsum.errors import ConfigError
 
-LOG_FORMAT_VERSION = 3
+LOG_FORMAT_VERSION = 4
 FRAME_HEADER = struct.Struct(">II")  # payload size, CRC-32
 AGGREGATE_HEADER = struct.Struct("<4sBBxx")  # magic, format version, bytes per value
 COMPRESSED_VALUES_OFFSET = 62  # In format version 2, the length, the bound and the checksums come first.

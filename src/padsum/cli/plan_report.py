@@ -22,6 +22,7 @@ from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.masking.width import narrow_for_deviation
 from padsum.protocol.leader.timing import Timing
+from padsum.protocol.leader.traffic import Traffic
 from padsum.protocol.leader.widths import WidthController
 from padsum.scheduling.availability import AvailabilityTable
 from padsum.scheduling.budget import Budget, Conditions, choose_sparse_degree, compute_budget
@@ -134,7 +135,7 @@ def _create_progress(job: JobSpec) -> JobProgress:
 
 def _compute_usable_lifetime(job: JobSpec, policy: Policy, interval_s: float, lifetime_s: float) -> float:
     """Return the age up to which a new leader counts key as stock. The interval and the update raise its timeout."""
-    timing = Timing(RoundSettings(interval_s=interval_s), AvailabilityTable())
+    timing = Timing(RoundSettings(interval_s=interval_s), AvailabilityTable(), Traffic())
     value_count = max(math.ceil(job.parameter_count / job.block_count), STATISTIC_LENGTH)
     timing.is_key_expiring = True
     return lifetime_s - STOCK_LIFETIME_FACTOR * timing.choose_timeout(value_count, policy.min_participants, lifetime_s)

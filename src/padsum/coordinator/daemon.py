@@ -179,14 +179,14 @@ class Coordinator:
                     await term.run()
             finally:
                 self.hospitals.set_term(None)
-                self._models.put_history(leader.history, leader.state.version.entry_index)
+                self._models.put_history(leader.job.history, leader.state.job.version.entry_index)
 
     async def _create_leader(self, leadership: RoundLeadership) -> Leader:
         config, replica = self._config, self.replica
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))
         # A forced recovery to an empty log has ended the configured job, which hospitals may have run.
-        if replica.state.job_status is None and config.job is not None and not replica.state.forced_recovery_term:
+        if replica.state.job.status is None and config.job is not None and not replica.state.forced_recovery_term:
             model = await asyncio.to_thread(self._environment.create_model, config, config.job)
             await leadership.commit(JobChanged("running", model.digest, True, model.job_id), [model.serialize()])
         await end_interrupted_job(leadership, replica.state, self._models, self.operators.archive)

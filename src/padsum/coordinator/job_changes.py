@@ -28,9 +28,9 @@ async def end_interrupted_job(
     ends with the last model that remains, or with none if the operator has discarded it. Raise BlobUnavailableError if
     that is more than the operator has agreed to lose.
     """
-    if not state.version.digest:
+    if not state.job.version.digest:
         return
-    is_recovered = state.version_entry is not None and isinstance(state.version_entry.body, LogRecovered)
+    is_recovered = state.job.version_entry is not None and isinstance(state.job.version_entry.body, LogRecovered)
     try:
         history = await models.get_history(state)
         model, is_stored = history.model if history else None, True
@@ -46,21 +46,21 @@ async def end_interrupted_job(
         return
     if not state.privacy_costs.jobs and (costs := await _read_earlier_costs(state, archive, is_recovered)):
         await leadership.commit(CostsMigrated(costs))
-    for round_id in state.active_round_ids:
+    for round_id in state.job.active_round_ids:
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job"))
     if model is None:
         await leadership.commit(JobChanged("stopped", b"", is_new_job=False))
-    elif state.job_status != "stopped" or not is_stored:
+    elif state.job.status != "stopped" or not is_stored:
         await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
 
 
 async def _is_loss_accepted(state: LogState, models: ModelStore, model: Model | None) -> bool:
     """A blob that has become available since the operator's request makes the loss smaller than `accepted_loss`."""
     loss = models.accepted_loss
-    return loss.discarded_digest == state.version.digest or (
+    return loss.discarded_digest == state.job.version.digest or (
         model is not None
         and (
-            model.digest in (state.version.digest, loss.remaining_digest)
+            model.digest in (state.job.version.digest, loss.remaining_digest)
             or await models.is_later_model(model.digest, loss.remaining_digest)
         )
     )
@@ -71,7 +71,7 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
     jobs = await archive.list_jobs()
     for job in reversed(jobs):
         if isinstance(model := await _find_last_model(archive, job), ReplayedModel):
-            fields = upgrade_costs(model.frozen.progress, state.job_closed_round_count if job is jobs[-1] else 0)
+            fields = upgrade_costs(model.frozen.progress, state.job.closed_round_count if job is jobs[-1] else 0)
             costs = msgspec.convert(fields, dict[str, JobCosts])
             is_interrupted = is_recovered and job is jobs[-1] and job.status != "stopped"
             if is_interrupted or model.digest != job.version_digest:

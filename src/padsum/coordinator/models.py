@@ -36,20 +36,20 @@ class ModelStore:
         self._lock = asyncio.Lock()
 
     async def get_history(self, state: LogState) -> ModelHistory | None:
-        """Return the history that ends at `state.version`, or None if that has no model. It is safe to cancel."""
+        """Return the history that ends at `state.job.version`, or None if that has no model. It is safe to cancel."""
         async with self._lock:
-            if not state.version.digest:
+            if not state.job.version.digest:
                 return None
-            min_index = max(state.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
-            if self._history is not None and min_index <= self.entry_index <= state.version.entry_index:
+            min_index = max(state.job.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
+            if self._history is not None and min_index <= self.entry_index <= state.job.version.entry_index:
                 # After a forced recovery, the history may belong to entries or blobs that the log has lost.
                 with contextlib.suppress(ProtocolError, BlobUnavailableError):
                     if (
                         history := await self._replay_entries(self._history, state)
-                    ).model.digest == state.version.digest:
+                    ).model.digest == state.job.version.digest:
                         return history
-            history = await load_checkpoint(self._replica, state.checkpoint.digest, self.load_model)
-            self.put_history(history, state.checkpoint.entry_index)
+            history = await load_checkpoint(self._replica, state.job.checkpoint.digest, self.load_model)
+            self.put_history(history, state.job.checkpoint.entry_index)
             return await self._replay_entries(history, state)
 
     async def find_recoverable_model(self) -> Model | None:
@@ -82,7 +82,7 @@ class ModelStore:
         self._history, self.entry_index = history, entry_index
 
     async def _replay_entries(self, history: ModelHistory, state: LogState) -> ModelHistory:
-        async for entry in iterate_entries(self._replica, self.entry_index + 1, state.version.entry_index):
+        async for entry in iterate_entries(self._replica, self.entry_index + 1, state.job.version.entry_index):
             history = await _apply_entry(self._replica, history, entry, self.load_model)
             self.put_history(history, entry.index)
         return history

@@ -283,13 +283,10 @@ class OperatorService:
     ) -> object:
         match request:
             case requests.GetBudgetReports():
-                sessions = {
-                    member_id: term.leader.sessions.get_session(member_id)
-                    for member_id in term.leader.sessions.member_ids
-                }
-                return {member_id: item.status.budget for member_id, item in sessions.items() if item and item.status}
+                subscriptions = term.leader.job.subscriptions.by_hospital
+                return {member_id: item.status.budget for member_id, item in subscriptions.items() if item.status}
             case requests.GetModel(None, None):
-                return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
+                return requests.StoredModel(term.leader.state.job.version.round_id, _require_model(term).serialize())
             case requests.GetProgress(None):
                 return _require_model(term).progress
             case requests.ChangeRoster(signed_roster):
@@ -322,14 +319,14 @@ class OperatorService:
         async with term.quiesce_rounds():
             if is_committed():
                 return
-            if term.leader.history is not None:
-                choose_round_field(term.leader.history.model.task, len(roster.hospitals))
+            if term.leader.job.history is not None:
+                choose_round_field(term.leader.job.history.model.task, len(roster.hospitals))
             await term.commit_change(RosterChanged(signed_roster))
 
     async def _change_job(
         self, term: LeaderTerm, request: requests.StartJob | requests.UpdateJob | requests.SetJobStatus
     ) -> None:
-        status = term.leader.state.job_status
+        status = term.leader.state.job.status
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
                 raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
@@ -350,7 +347,7 @@ class OperatorService:
         )
         if status is None or (status == "stopped" and not is_neutral):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
-        model = model.replace_progress(model.progress.charge_attempts(term.leader.state.job_closed_round_count))
+        model = model.replace_progress(model.progress.charge_attempts(term.leader.state.job.closed_round_count))
         if isinstance(request, requests.UpdateJob):
             model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:
@@ -359,7 +356,7 @@ class OperatorService:
 
 
 def _require_model(term: LeaderTerm) -> GlobalModel:
-    model = term.leader.history.model if term.leader.history is not None else None
+    model = term.leader.job.history.model if term.leader.job.history is not None else None
     if not isinstance(model, GlobalModel):
         raise requests.NoJobError
     return model

@@ -224,8 +224,8 @@ class RoundReplica(Replica[Entry, LogState]):
         self._advance_machine()
         return LogSummary(
             report=self._machine.view.own,
-            wall_time=None if state.version_entry is None else state.version_entry.wall_time,
-            round_id=state.version.round_id,
+            wall_time=None if state.job.version_entry is None else state.job.version_entry.wall_time,
+            round_id=state.job.version.round_id,
             jobs=jobs,
             unknown_entries=unknown_entries,
             witnessed_task_ids=set(filter(None, self._witnessed_task_ids.values())),

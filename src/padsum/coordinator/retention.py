@@ -37,7 +37,7 @@ async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round
 async def plan_prune(replica: RoundReplica, before_round_id: int) -> AggregatesPruned | None:
     """Return the furthest prune that keeps `before_round_id`, if there is one."""
     state = replica.state
-    async for entry in iterate_entries_backwards(replica, state.pruned_index + 1, state.checkpoint.entry_index):
+    async for entry in iterate_entries_backwards(replica, state.pruned_index + 1, state.job.checkpoint.entry_index):
         body = entry.body
         if isinstance(body, RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
             return AggregatesPruned(entry.index, body.round_id)
@@ -85,7 +85,7 @@ async def _find_next_round_id(replica: RoundReplica, first_index: int) -> int:
     async for entry in iterate_entries(replica, first_index, state.index):
         if isinstance(entry.body, RoundSaved):
             return entry.body.round_id
-    return state.version.round_id + 1
+    return state.job.version.round_id + 1
 
 
 async def _commit_prune(replica: RoundReplica, archive: Archive, prune: AggregatesPruned) -> None:

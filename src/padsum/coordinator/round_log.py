@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from padsum.legacy.log_state import LAST_SEGMENT_FORMAT_VERSION, upgrade_log_state
 from padsum.protocol import log
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.log import Entry, LogState
@@ -17,6 +18,11 @@ decode_record = msgspec.msgpack.Decoder(LogRecord[Entry]).decode
 class RoundLogFormat:
     entry_type = Entry
     initial_state = LogState()
+
+    def decode_state(self, data: bytes, format_version: int) -> LogState:
+        if format_version <= LAST_SEGMENT_FORMAT_VERSION:
+            data = upgrade_log_state(data)
+        return msgspec.msgpack.decode(data, type=LogState)
 
     def apply_entry(self, state: LogState, entry: Entry) -> LogState:
         return log.apply_entry(state, entry)

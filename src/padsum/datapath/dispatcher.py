@@ -181,11 +181,11 @@ class Dispatcher:
             sending_ids.update(hospital_ids[key] for key in traffic.sending_ids if key in hospital_ids)
         self._silences_s = silences_s
         leader.handle_traffic(silences_s, sending_ids, now)
-        for hospital_id in [key for key in leader.timing.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
+        for hospital_id in [key for key in leader.traffic.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
             self._end_session(hospital_id, now, "the session has timed out")
         roster = leader.sessions.roster
         usable_names = self._select_usable_names(self._attachments, now)
-        responsive_ids = self._sessions.keys() - leader.timing.silent_ids
+        responsive_ids = self._sessions.keys() - leader.traffic.silent_ids
         self._moves.plan_moves(usable_names, self._is_load_balanced(), len(roster.hospitals), responsive_ids, now)
         for aggregator, attachment in self._attachments.items():
             self._update_aggregator(attachment, now)
@@ -205,9 +205,9 @@ class Dispatcher:
         if not self._leader.rounds:
             self._assembler.clear_parts()
         if self.holds_rounds:
-            responsive_ids = self._sessions.keys() - self._leader.timing.silent_ids
+            responsive_ids = self._sessions.keys() - self._leader.traffic.silent_ids
             leader = self._leader
-            moves = self._moves.pop_due_moves(responsive_ids, leader.timing.transferring_ids, leader.is_idle, now)
+            moves = self._moves.pop_due_moves(responsive_ids, leader.traffic.transferring_ids, leader.is_idle, now)
             for hospital_id, name in moves.items():
                 self.send_message([hospital_id], self._build_redirect(name))
             if moves:
@@ -268,10 +268,10 @@ class Dispatcher:
         leader, roster = self._leader, self._leader.sessions.roster
         if (
             self._balancer.is_upload_bound is None
-            and leader.history is not None
-            and not leader.timing.straggler_timeout_s
+            and leader.job.history is not None
+            and not leader.job.timing.straggler_timeout_s
         ):
-            upload_bytes = leader.history.model.task.length * len(roster.hospitals)
+            upload_bytes = leader.job.history.model.task.length * len(roster.hospitals)
             self._balancer.estimate_load(upload_bytes, self._get_round_trips())
         return self._balancer.is_load_balanced(len(roster.hospitals), bool(roster.aggregator_ids))
 
@@ -392,7 +392,7 @@ class Dispatcher:
         if (round_ := self._leader.rounds.get(round_id)) is None:
             return
         latencies_s = defaultdict[str, list[float]](list)
-        transferring_ids = self._leader.timing.transferring_ids
+        transferring_ids = self._leader.traffic.transferring_ids
         for hospital_id in round_.plan.layout.contributor_ids:
             if hospital_id in self._sessions and (hospital_id in upload_times or hospital_id in transferring_ids):
                 name = self._sessions[hospital_id].attachment.aggregator.name

@@ -4,7 +4,7 @@ The parts are the bytes of the same masked message, so no pad masks anything new
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from padsum.datapath.aggregator import REDIAL_TIMEOUT_S
 from padsum.datapath.blobs import BlobReceiver, split_blob
@@ -39,8 +39,11 @@ class MessageSplitter:
         offset = self.blob_offsets.get(blob.digest, 0)
         return [item.frame for item in blob.frames if item.part.offset >= offset]
 
-    def end_rounds(self, ended_round_id: int) -> None:
-        for key in [key for key in self._attempt_counts if key[0] <= ended_round_id]:
+    def end_round(self, round_id: int) -> None:
+        self.retain_rounds({key[0] for key in self._attempt_counts} - {round_id})
+
+    def retain_rounds(self, round_ids: Container[int]) -> None:
+        for key in [key for key in self._attempt_counts if key[0] not in round_ids]:
             del self._attempt_counts[key]
 
 

@@ -1,4 +1,4 @@
-"""A hospital's data directory: its durable model version and its latest roster."""
+"""A hospital's data directory: its durable model versions and its latest roster."""
 
 import logging
 from collections.abc import Callable
@@ -8,12 +8,12 @@ import msgspec
 
 from padsum.config.nodes import ROSTER_FILE_NAME
 from padsum.errors import check_format_version
+from padsum.legacy.log_state import upgrade_hospital_state
 from padsum.protocol.hospital.effects import DurableState
-from padsum.protocol.log import Entry
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 STATE_FILE_NAME = "version.msgpack"
 
 FileWriter = Callable[[Path, bytes], None]
@@ -24,8 +24,8 @@ logger = logging.getLogger(__name__)
 class _StateFile(msgspec.Struct):
     format_version: int
     state: msgspec.Raw
-    # Outside `state`, so that release 0.2, which cannot decode this entry, still finds the version after a downgrade.
-    witness: msgspec.Raw = msgspec.Raw(b"\xc0")
+    # Only in format 1.
+    witness: msgspec.Raw = msgspec.Raw()
 
 
 def read_state(data_directory: Path) -> DurableState:
@@ -33,9 +33,10 @@ def read_state(data_directory: Path) -> DurableState:
     path = data_directory / STATE_FILE_NAME
     try:
         file = decode_with_checksum(path.read_bytes(), _StateFile, msgspec.msgpack)
+        if file.format_version == 1:
+            return msgspec.msgpack.decode(upgrade_hospital_state(file.state, file.witness), type=DurableState)
         check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
-        state = msgspec.msgpack.decode(file.state, type=DurableState)
-        return DurableState(state.version, msgspec.msgpack.decode(file.witness, type=Entry | None) or state.witness)
+        return msgspec.msgpack.decode(file.state, type=DurableState)
     except FileNotFoundError:
         return DurableState()
     except (msgspec.DecodeError, ValueError) as error:
@@ -44,7 +45,7 @@ def read_state(data_directory: Path) -> DurableState:
 
 
 def write_state(data_directory: Path, state: DurableState, write_file: FileWriter = write_durably) -> None:
-    content = {"format_version": STATE_FORMAT_VERSION, "state": DurableState(state.version), "witness": state.witness}
+    content = {"format_version": STATE_FORMAT_VERSION, "state": state}
     write_file(data_directory / STATE_FILE_NAME, encode_with_checksum(content, msgspec.msgpack))
 
 

@@ -220,11 +220,12 @@ class Uplink:
         self._session.handle_message(leader_id, message)
         if isinstance(message, SessionAccepted):
             self._splitter.blob_offsets, self._sent_report = message.blob_offsets, None
+            self._splitter.retain_rounds(message.active_round_ids)
             self._report_routes()
 
     def _end_round(self, round_id: int) -> None:
         self._masked_round_ids.discard(round_id)
-        self._splitter.end_rounds(round_id)
+        self._splitter.end_round(round_id)
 
     def _handle_beacon(self, name: str, beacon: Beacon) -> None:
         if offer := self.rosters.answer_beacon(name, beacon, self._session.is_accepted, get_monotonic_time()):

@@ -63,7 +63,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
             self,
             index=state.index,
             entry_hash=state.head_hash,
-            round_id=state.version.round_id,
+            round_id=state.job.version.round_id,
             saved_round_count=state.saved_round_count,
         )
 
@@ -169,7 +169,7 @@ def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
         digest: entry
         for digest, entry in store.damaged_blobs.items()
         if store.log_format.is_permanent(entry)
-        or (entry.term < state.forced_recovery_term and entry.index < state.checkpoint.entry_index)
+        or (entry.term < state.forced_recovery_term and entry.index < state.job.checkpoint.entry_index)
     }
 
 

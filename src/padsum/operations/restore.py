@@ -157,7 +157,7 @@ async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allo
     """A refusal would cost the whole backup, so only damage to the log or to its last model causes one."""
     if store.damaged_segments:
         raise BackupError(damage)
-    checkpoint = store.state.checkpoint
+    checkpoint = store.state.job.checkpoint
     results = [entry for entry in store.damaged_blobs.values() if not store.log_format.is_permanent(entry)]
     if all(entry.index < checkpoint.entry_index for entry in results):
         advice = (

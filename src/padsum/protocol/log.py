@@ -1,11 +1,12 @@
 """The hash-chained round log: its entries and the state that they add up to."""
 
 from functools import cached_property
-from typing import Literal
+from typing import Literal, cast
 
 import msgspec
 from msgspec.structs import replace
 
+from padsum.legacy.log_state import IMPLICIT_RESERVATION_COUNT, UNNAMED_JOB_ID
 from padsum.masking.id_sets import Ids
 from padsum.protocol.costs import PrivacyCosts, RoundCost
 from padsum.protocol.errors import LogError, ProtocolError
@@ -24,9 +25,10 @@ class BaseBody(msgspec.Struct, frozen=True, tag=True):
 
 
 class RoundsReserved(BaseBody, frozen=True):
-    """Precedes a leader's first plan. `first_round_id` exceeds every ID that an earlier leader may have opened."""
+    """Lets this term's leader open `count` rounds, of any job. No leader has had an ID from `first_round_id` on."""
 
     first_round_id: int
+    count: int = IMPLICIT_RESERVATION_COUNT
 
 
 class RoundOpened(BaseBody, frozen=True):
@@ -48,6 +50,7 @@ class RoundClosed(BaseBody, frozen=True):
     plan: RoundPlan | msgspec.UnsetType = msgspec.UNSET
     import_ids: tuple[tuple[int, str], ...] | msgspec.UnsetType = msgspec.UNSET
     cost: RoundCost | msgspec.UnsetType = msgspec.UNSET
+    job_id: str = UNNAMED_JOB_ID
 
 
 class RoundSaved(BaseBody, frozen=True):
@@ -71,6 +74,7 @@ class RoundSaved(BaseBody, frozen=True):
     abandoned_round_count: int | msgspec.UnsetType = msgspec.UNSET
     job_spent_cost: float | msgspec.UnsetType = msgspec.UNSET
     lost_key_bytes: int | msgspec.UnsetType = msgspec.UNSET
+    job_id: str = UNNAMED_JOB_ID
 
     @property
     def summary(self) -> RoundSummary:
@@ -90,6 +94,7 @@ class RoundAbandoned(BaseBody, frozen=True):
     round_id: int
     reason: str
     drawn_key_bytes: int = 0
+    job_id: str = UNNAMED_JOB_ID
 
 
 class JobChanged(BaseBody, frozen=True):
@@ -101,7 +106,7 @@ class JobChanged(BaseBody, frozen=True):
     status: JobStatus
     model_digest: bytes
     is_new_job: bool
-    job_id: str | msgspec.UnsetType = msgspec.UNSET
+    job_id: str = UNNAMED_JOB_ID
 
 
 class CostsMigrated(BaseBody, frozen=True):
@@ -202,32 +207,72 @@ class ModelVersion(msgspec.Struct, frozen=True):
         return self.round_id, self.entry_index
 
 
-class LogState(msgspec.Struct, frozen=True):
-    """The result of the entries up to `index`. Rounds are closed in the order of their IDs, and end in that order.
+class JobState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The result of one job's entries. Its rounds are closed in the order of their IDs, and end in that order.
 
-    `plan` and `closed_entry` belong to the oldest active round, and `later_closed_entries` to the others.
     `checkpoint` is the latest version whose model is a blob; the current model follows from the aggregates since.
     """
 
-    index: int = 0
-    head_hash: bytes = b""
-    last_round_id: int = 0
-    plan: RoundPlan | None = None
-    closed_entry: Entry | None = None
+    status: JobStatus | None = None
     version: ModelVersion = ModelVersion()
     version_entry: Entry | None = None
     checkpoint: ModelVersion = ModelVersion()
-    job_status: JobStatus | None = None
+    # The RoundClosed entries of the active rounds, oldest first. No further round has an ID up to `last_round_id`.
+    closed_entries: tuple[Entry, ...] = ()
+    last_round_id: int = 0
+    closed_round_count: int = 0
+    saved_round_count: int = 0
+    # The last RoundAbandoned entry's round, and the last RoundSaved entry's time.
+    abandoned_round_id: int = 0
+    saved_wall_time: float | None = None
+    # By hospital ID: the last MAX_ACTIVE_ROUND_COUNT saved rounds that list it, `saved_round_count` after the last of
+    # those, and the latest data sets that the job has read there.
+    included_round_ids: dict[int, tuple[int, ...]] = {}
+    included_round_counts: dict[int, int] = {}
+    import_ids: dict[int, tuple[str, ...]] = {}
+
+    @property
+    def active_round_ids(self) -> tuple[int, ...]:
+        return tuple(cast(RoundClosed, entry.body).round_id for entry in self.closed_entries)
+
+    @property
+    def ended_round_id(self) -> int:
+        """No round of this job up to this ID is active or can become so."""
+        return self.active_round_ids[0] - 1 if self.closed_entries else self.last_round_id
+
+    @property
+    def saved_round_id(self) -> int:
+        return max(map(self.get_included_round_id, self.included_round_ids), default=0)
+
+    def get_included_round_id(self, hospital_id: int) -> int:
+        """Return the last saved round that lists the hospital, or 0."""
+        return self.included_round_ids.get(hospital_id, (0,))[-1]
+
+    def count_missed_rounds(self, hospital_id: int) -> int:
+        """Return the saved rounds since the last one that lists the hospital."""
+        return self.saved_round_count - self.included_round_counts.get(hospital_id, 0)
+
+
+_NO_JOB = JobState()
+
+
+class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The result of the entries up to `index`: what all jobs share, and each job's own state by job ID."""
+
+    index: int = 0
+    head_hash: bytes = b""
+    jobs: dict[str, JobState] = {}
     signed_roster: SignedRoster | None = None
-    job_closed_round_count: int = 0
+    privacy_costs: PrivacyCosts = PrivacyCosts()
+    # The leader of `reserved_term` may open the IDs above `round_id_floor`, up to `reserved_round_id`.
+    round_id_floor: int = 0
+    reserved_round_id: int = 0
+    reserved_term: int = 0
     saved_round_count: int = 0
     abandoned_round_count: int = 0
     update_count: int = 0
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
-    last_included_round_ids: dict[int, int] = {}
-    # Per hospital, the saved rounds before that one which may have been active with it.
-    earlier_included_round_ids: dict[int, tuple[int, ...]] = {}
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
@@ -239,52 +284,33 @@ class LogState(msgspec.Struct, frozen=True):
     # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
     pruned_index: int = 0
     pruned_round_id: int = 0
-    later_closed_entries: tuple[Entry, ...] = ()
-    # The highest round ID that a leader may have opened.
-    reserved_round_id: int = 0
-    # The last RoundAbandoned entry's round, the last RoundSaved entry's time, and `saved_round_count` after each
-    # hospital's last round. Releases up to 0.3.0 have stored none of them.
-    abandoned_round_id: int = 0
-    saved_wall_time: float | None = None
-    included_round_counts: dict[int, int] = {}
-    # By hospital ID, the latest data sets that the job has read there.
-    job_import_ids: dict[int, tuple[str, ...]] = {}
-    privacy_costs: PrivacyCosts = PrivacyCosts()
 
-    def list_included_rounds(self, hospital_id: int) -> tuple[int, ...]:
-        """Return the last MAX_ACTIVE_ROUND_COUNT saved rounds that list the hospital, oldest first."""
-        last_id = self.last_included_round_ids.get(hospital_id)
-        return () if last_id is None else (*self.earlier_included_round_ids.get(hospital_id, ()), last_id)
+    @property
+    def job_id(self) -> str:
+        """The latest job. A new job replaces its predecessor, so `jobs` has no other."""
+        return next(reversed(self.jobs), UNNAMED_JOB_ID)
 
-    def count_missed_rounds(self, hospital_id: int) -> int:
-        """Return the saved rounds since the last one that lists the hospital. For an older log, count round IDs."""
-        if hospital_id in self.included_round_counts or hospital_id not in self.last_included_round_ids:
-            return self.saved_round_count - self.included_round_counts.get(hospital_id, 0)
-        id_count = max(self.last_included_round_ids.values()) - self.last_included_round_ids[hospital_id]
-        return min(id_count, self.saved_round_count - 1)
+    @property
+    def job(self) -> JobState:
+        return self.get_job(self.job_id)
+
+    def get_job(self, job_id: str) -> JobState:
+        """An unknown job has no status."""
+        return self.jobs.get(job_id, _NO_JOB)
 
     @property
     def closed_entries(self) -> tuple[Entry, ...]:
-        """The RoundClosed entries of the active rounds, oldest first."""
-        return () if self.closed_entry is None else (self.closed_entry, *self.later_closed_entries)
+        return tuple(entry for job in self.jobs.values() for entry in job.closed_entries)
 
     @property
-    def active_plans(self) -> tuple[RoundPlan, ...]:
-        return () if self.plan is None else (self.plan, *map(_get_closed_plan, self.later_closed_entries))
-
-    @property
-    def active_round_ids(self) -> tuple[int, ...]:
-        return tuple(plan.round_id for plan in self.active_plans)
+    def last_round_id(self) -> int:
+        """The highest ID that an entry has used or skipped."""
+        return max([self.round_id_floor, *(job.last_round_id for job in self.jobs.values())])
 
     @property
     def next_round_id(self) -> int:
         """The lowest round ID that no leader can have opened."""
-        return max(self.last_round_id, self.reserved_round_id) + 1
-
-    @property
-    def ended_round_id(self) -> int:
-        """No round up to this ID is active or can become so."""
-        return self.last_round_id if self.plan is None else self.plan.round_id - 1
+        return max(self.round_id_floor, self.reserved_round_id) + 1
 
 
 def get_blob_digests(body: Body) -> tuple[bytes, ...]:
@@ -330,44 +356,27 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
     """Like `apply_entry`, for a reader that skips the entries of replication and so cannot follow the hash chain."""
     state = replace(state, index=entry.index, head_hash=entry.entry_hash)
     match body := entry.body:
-        case RoundsReserved(first_round_id):
+        case RoundsReserved(first_round_id, count):
             if first_round_id < state.next_round_id:
                 raise LogError(f"first_round_id={first_round_id} is below next_round_id={state.next_round_id}")
-            return _set_last_round_id(state, first_round_id - 1)
+            if entry.term != state.reserved_term:
+                state = _skip_round_ids(state, first_round_id - 1)
+            return replace(state, reserved_round_id=first_round_id + count - 1, reserved_term=entry.term)
         case RoundOpened(plan):
-            _require_no_round(state, body)
-            if plan.round_id <= state.last_round_id:
-                raise LogError(f"round_id={plan.round_id} does not exceed last_round_id={state.last_round_id}")
-            return replace(state, last_round_id=plan.round_id, plan=plan)
+            return replace(state, reserved_round_id=max(state.reserved_round_id, plan.round_id))
         case RoundClosed():
             return _apply_closed_round(state, entry, body)
         case RoundSaved():
             return _apply_saved_round(state, entry, body)
         case RoundAbandoned():
-            if state.plan is None:
-                state = _use_reserved_round_id(state, body.round_id)
-            else:
-                _require_round(state, body.round_id)
-            drawn_key_bytes = state.drawn_key_bytes + body.drawn_key_bytes
-            return replace(_abandon_round(state), drawn_key_bytes=drawn_key_bytes, abandoned_round_id=body.round_id)
+            return _apply_abandoned_round(state, body)
         case JobChanged():
-            _require_no_round(state, body)
-            version = ModelVersion(state.version.round_id, entry.index, body.model_digest)
-            return replace(
-                state,
-                version=version,
-                version_entry=entry,
-                checkpoint=version,
-                job_status=body.status,
-                first_job_index=entry.index if state.job_status is None else state.first_job_index,
-                job_closed_round_count=0 if body.is_new_job else state.job_closed_round_count,
-                job_import_ids={} if body.is_new_job else state.job_import_ids,
-                privacy_costs=_apply_job_change(state.privacy_costs, body),
-            )
+            return _apply_job_change(state, entry, body)
         case CostsMigrated(costs):
             return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
         case RosterChanged(signed_roster):
-            _require_no_round(state, body)
+            for job in state.jobs.values():
+                _require_no_round(job, body)
             if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
                 raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
             witness_entry = state.witness_entry if state.signed_roster is None else entry
@@ -377,15 +386,13 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
         case TermStarted() | VotersChanged() | JobArchived():
             return state
         case AggregatesPruned(checkpoint_index, checkpoint_round_id):
-            if not state.pruned_index <= checkpoint_index <= state.checkpoint.entry_index:
-                raise LogError(
-                    f"checkpoint_index={checkpoint_index} is outside "
-                    f"{state.pruned_index}..{state.checkpoint.entry_index}"
-                )
+            last_index = min((job.checkpoint.entry_index for job in state.jobs.values()), default=0)
+            if not state.pruned_index <= checkpoint_index <= last_index:
+                raise LogError(f"checkpoint_index={checkpoint_index} is outside {state.pruned_index}..{last_index}")
             return replace(state, pruned_index=checkpoint_index, pruned_round_id=checkpoint_round_id)
 
 
-def _apply_job_change(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
+def _change_job_costs(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
     """A finished job can be extended, and so stays open until it is stopped or the next one replaces it."""
     if not body.job_id:
         return costs
@@ -394,103 +401,150 @@ def _apply_job_change(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
     return costs.end_jobs([body.job_id], "closed") if body.status == "stopped" else costs
 
 
-def _require_no_round(state: LogState, body: Body) -> None:
-    if state.plan is not None:
-        raise LogError(f"{type(body).__name__} cannot be appended while round_id={state.plan.round_id} is active")
+def _apply_job_change(state: LogState, entry: Entry, body: JobChanged) -> LogState:
+    """A new job continues the version numbers and the participation record of the job that it replaces."""
+    job_id = body.job_id if body.is_new_job else body.job_id or state.job_id
+    # The first change after an upgrade names the job.
+    previous_id = state.job_id if body.is_new_job or state.job_id == UNNAMED_JOB_ID else job_id
+    job = _require_job(state, previous_id)
+    _require_no_round(job, body)
+    if body.is_new_job:
+        job = replace(job, closed_round_count=0, import_ids={})
+    version = ModelVersion(job.version.round_id, entry.index, body.model_digest)
+    changed_job = replace(job, status=body.status, version=version, version_entry=entry, checkpoint=version)
+    return replace(
+        state,
+        jobs={key: item for key, item in state.jobs.items() if key != previous_id} | {job_id: changed_job},
+        first_job_index=entry.index if job.status is None else state.first_job_index,
+        privacy_costs=_change_job_costs(state.privacy_costs, body),
+    )
 
 
-def _require_round(state: LogState, round_id: int) -> None:
-    if state.plan is None or state.plan.round_id != round_id:
-        raise LogError(f"round_id={round_id} is not active, or not the first of {list(state.active_round_ids)}")
+def _require_job(state: LogState, job_id: str) -> JobState:
+    """An entry that names no job belongs to the only one."""
+    if job_id and job_id not in state.jobs:
+        raise LogError(f"job_id={job_id} is not one of {list(state.jobs)}")
+    return state.get_job(job_id or state.job_id)
 
 
-def _get_closed_plan(entry: Entry) -> RoundPlan:
-    body = entry.body
-    if not isinstance(body, RoundClosed) or body.plan is msgspec.UNSET or body.plan.round_id != body.round_id:
-        raise LogError(f"entry index={entry.index} is not a closed round with its plan")
-    return body.plan
+def _put_job(state: LogState, job_id: str, job: JobState) -> LogState:
+    return replace(state, jobs=state.jobs | {job_id or state.job_id: job})
 
 
-def _set_last_round_id(state: LogState, round_id: int) -> LogState:
-    return replace(state, last_round_id=round_id, reserved_round_id=round_id + MAX_ACTIVE_ROUND_COUNT)
+def _require_no_round(job: JobState, body: Body) -> None:
+    if job.closed_entries:
+        raise LogError(f"{type(body).__name__} cannot be appended while round_id={job.active_round_ids[0]} is active")
 
 
-def _use_reserved_round_id(state: LogState, round_id: int) -> LogState:
-    if not state.last_round_id < round_id <= state.reserved_round_id:
+def _skip_round_ids(state: LogState, round_id_floor: int) -> LogState:
+    jobs = {job_id: replace(job, last_round_id=round_id_floor) for job_id, job in state.jobs.items()}
+    return replace(state, jobs=jobs, round_id_floor=round_id_floor)
+
+
+def _use_round_id(state: LogState, body: RoundClosed | RoundAbandoned) -> LogState:
+    """Apply the first entry of a round."""
+    job, round_id = _require_job(state, body.job_id), body.round_id
+    if any(round_id in other.active_round_ids for other in state.jobs.values()):
+        raise LogError(f"round_id={round_id} is already closed")
+    if body.job_id == UNNAMED_JOB_ID:
+        state = replace(state, reserved_round_id=max(state.reserved_round_id, round_id + IMPLICIT_RESERVATION_COUNT))
+    elif not (last_round_id := max(job.last_round_id, state.round_id_floor)) < round_id <= state.reserved_round_id:
         raise LogError(
-            f"round_id={round_id} is not active, and not between last_round_id={state.last_round_id} "
+            f"round_id={round_id} is not active, and not between last_round_id={last_round_id} "
             f"and reserved_round_id={state.reserved_round_id}"
         )
-    return _set_last_round_id(state, round_id)
+    return _put_job(state, body.job_id, replace(job, last_round_id=max(job.last_round_id, round_id)))
+
+
+def _end_round(job: JobState, round_id: int) -> JobState:
+    if job.active_round_ids[:1] != (round_id,):
+        raise LogError(f"round_id={round_id} is not active, or not the first of {list(job.active_round_ids)}")
+    return replace(job, closed_entries=job.closed_entries[1:])
 
 
 def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> LogState:
-    if body.round_id in state.active_round_ids[: len(state.closed_entries)]:
-        raise LogError(f"round_id={body.round_id} is already closed")
-    import_ids = {
-        hospital_id: (*state.job_import_ids.get(hospital_id, ()), import_id)[-MAX_JOB_IMPORT_COUNT:]
-        for hospital_id, import_id in body.import_ids or ()
-    }
-    state = replace(
-        state,
-        job_closed_round_count=state.job_closed_round_count + 1,
-        job_import_ids=state.job_import_ids | import_ids if import_ids else state.job_import_ids,
-    )
+    if body.plan and body.plan.round_id != body.round_id:
+        raise LogError(f"round_id={body.round_id} is closed with the plan of round_id={body.plan.round_id}")
+    state = _use_round_id(state, body)
     if body.cost:
         state = replace(state, privacy_costs=state.privacy_costs.add_round(body.cost, body.participant_ids))
-    if body.plan is msgspec.UNSET or (state.plan is not None and state.closed_entry is None):
-        _require_round(state, body.round_id)
-        return replace(state, closed_entry=entry)
-    plan, state = _get_closed_plan(entry), _use_reserved_round_id(state, body.round_id)
-    if state.plan is None:
-        return replace(state, plan=plan, closed_entry=entry)
-    return replace(state, later_closed_entries=(*state.later_closed_entries, entry))
+    job = _require_job(state, body.job_id)
+    import_ids = {
+        hospital_id: (*job.import_ids.get(hospital_id, ()), import_id)[-MAX_JOB_IMPORT_COUNT:]
+        for hospital_id, import_id in body.import_ids or ()
+    }
+    job = replace(
+        job,
+        closed_entries=(*job.closed_entries, entry),
+        closed_round_count=job.closed_round_count + 1,
+        import_ids=job.import_ids | import_ids if import_ids else job.import_ids,
+    )
+    return _put_job(state, body.job_id, job)
 
 
-def _end_round(state: LogState) -> LogState:
-    if not state.later_closed_entries:
-        return replace(state, plan=None, closed_entry=None)
-    entry, later_entries = state.later_closed_entries[0], state.later_closed_entries[1:]
-    return replace(state, plan=_get_closed_plan(entry), closed_entry=entry, later_closed_entries=later_entries)
-
-
-def _abandon_round(state: LogState) -> LogState:
-    return replace(_end_round(state), abandoned_round_count=state.abandoned_round_count + 1)
+def _apply_abandoned_round(state: LogState, body: RoundAbandoned) -> LogState:
+    if (job := _require_job(state, body.job_id)).closed_entries:
+        job = _end_round(job, body.round_id)
+    else:
+        state = _use_round_id(state, body)
+        job = _require_job(state, body.job_id)
+    return replace(
+        _put_job(state, body.job_id, replace(job, abandoned_round_id=body.round_id)),
+        abandoned_round_count=state.abandoned_round_count + 1,
+        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes,
+    )
 
 
 def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogState:
-    _require_round(state, body.round_id)
-    closed = state.closed_entry and state.closed_entry.body
-    if not isinstance(closed, RoundClosed) or closed.participant_ids != body.participant_ids:
+    previous = _require_job(state, body.job_id)
+    job = _end_round(previous, body.round_id)
+    if cast(RoundClosed, previous.closed_entries[0].body).participant_ids != body.participant_ids:
         raise LogError(f"round_id={body.round_id} was not closed with these participant_ids")
-    version = ModelVersion(body.round_id, entry.index, body.model_digest)
-    earlier_ids = {key: state.list_included_rounds(key)[1 - MAX_ACTIVE_ROUND_COUNT :] for key in body.participant_ids}
-    return replace(
-        _end_round(state),
-        earlier_included_round_ids=state.earlier_included_round_ids | earlier_ids,
+    version, saved_count = ModelVersion(body.round_id, entry.index, body.model_digest), job.saved_round_count + 1
+    included_ids = {
+        key: (*job.included_round_ids.get(key, ()), body.round_id)[-MAX_ACTIVE_ROUND_COUNT:]
+        for key in body.participant_ids
+    }
+    job = replace(
+        job,
         version=version,
         version_entry=entry,
-        checkpoint=version if body.has_checkpoint else state.checkpoint,
+        checkpoint=version if body.has_checkpoint else job.checkpoint,
+        saved_round_count=saved_count,
+        saved_wall_time=entry.wall_time,
+        included_round_ids=job.included_round_ids | included_ids,
+        included_round_counts=job.included_round_counts | dict.fromkeys(body.participant_ids, saved_count),
+    )
+    return replace(
+        _put_job(state, body.job_id, job),
         saved_round_count=state.saved_round_count + 1,
         update_count=state.update_count + len(body.participant_ids),
         used_key_bytes=state.used_key_bytes + body.used_key_bytes,
         drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes + (body.lost_key_bytes or 0),
-        saved_wall_time=entry.wall_time,
-        included_round_counts=state.included_round_counts
-        | dict.fromkeys(body.participant_ids, state.saved_round_count + 1),
-        last_included_round_ids=state.last_included_round_ids | dict.fromkeys(body.participant_ids, body.round_id),
     )
 
 
 def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
     if body.round_id_floor < state.last_round_id:
         raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
-    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term, witness_entry=entry)
+    state = replace(_skip_round_ids(state, body.round_id_floor), recovery_term=entry.term, witness_entry=entry)
     if not body.is_forced:
         return state
-    while state.plan is not None:
-        state = _abandon_round(state)
-    version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
-    state = replace(state, forced_recovery_time=max(state.forced_recovery_time, entry.wall_time))
-    costs = state.privacy_costs.end_jobs(state.privacy_costs.jobs, "lost")
-    return replace(state, version=version, version_entry=entry, forced_recovery_term=entry.term, privacy_costs=costs)
+    # A log without a job gets a version too, since hospitals may hold those of a lost one.
+    jobs = {
+        job_id: replace(
+            job,
+            closed_entries=(),
+            version=ModelVersion(body.round_id_floor, entry.index, job.version.digest),
+            version_entry=entry,
+        )
+        for job_id, job in (state.jobs or {UNNAMED_JOB_ID: JobState(last_round_id=body.round_id_floor)}).items()
+    }
+    return replace(
+        state,
+        jobs=jobs,
+        abandoned_round_count=state.abandoned_round_count + len(state.closed_entries),
+        forced_recovery_term=entry.term,
+        forced_recovery_time=max(state.forced_recovery_time, entry.wall_time),
+        privacy_costs=state.privacy_costs.end_jobs(state.privacy_costs.jobs, "lost"),
+    )

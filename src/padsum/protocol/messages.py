@@ -238,12 +238,14 @@ class Status(BaseMessage, frozen=True):
 class StockReport(BaseMessage, frozen=True):
     """Links to the higher-numbered hospitals of the roster, in ID order, as little-endian float32 arrays.
 
-    The arrays are empty if the hospital has no such link. They were sampled after all rounds up to `drawn_round_id`
-    had drawn their key. `outgoing_bytes` is the part of each stock that only this end can send, NaN for a pool that
+    The arrays are empty if the hospital has no such link. They were sampled after `drawn_round_ids`, and those of the
+    session's earlier reports, had drawn their key.
+
+    `outgoing_bytes` is the part of each stock that only this end can send, NaN for a pool that
     both directions share, and empty if all are shared. `failed_peer_ids` names links to lower IDs too.
     """
 
-    drawn_round_id: int
+    drawn_round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=2**16)]
     roster_version: int
     stock_bytes: bytes
     rates_bytes_per_s: bytes

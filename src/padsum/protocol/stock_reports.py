@@ -12,13 +12,19 @@ _VALUE_TYPE = np.dtype("<f4")
 _NO_VALUES = np.zeros(0)
 
 
-def build_stock_report(drawn_round_id: int, roster_version: int, stock: LinkStock) -> StockReport:
+def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, stock: LinkStock) -> StockReport:
     stock_data, rate_data, outgoing_data = (
         b"" if values is None else np.asarray(values, _VALUE_TYPE).tobytes()
         for values in (stock.stock_bytes, stock.rates, stock.outgoing_bytes)
     )
     return StockReport(
-        drawn_round_id, roster_version, stock_data, rate_data, stock.expired_bytes, stock.failed_peer_ids, outgoing_data
+        drawn_round_ids,
+        roster_version,
+        stock_data,
+        rate_data,
+        stock.expired_bytes,
+        stock.failed_peer_ids,
+        outgoing_data,
     )
 
 

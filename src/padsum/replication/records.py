@@ -38,6 +38,9 @@ class LogFormat(Protocol[EntryT, StateT]):
     entry_type: type[EntryT]
     initial_state: StateT
 
+    def decode_state(self, data: bytes, format_version: int) -> StateT:
+        """Return the state in the header of a segment of `format_version`."""
+
     def apply_entry(self, state: StateT, entry: EntryT) -> StateT:
         """Raise a PadsumError if `entry` cannot follow `state`."""
 

@@ -31,7 +31,7 @@ from padsum.replication.records import (
 from padsum.storage import list_directory, read_if_exists, remove_temporary_files
 
 # Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 SEGMENT_ENTRY_COUNT = 512
 FRAME_HEADER = struct.Struct(">II")
 
@@ -86,7 +86,7 @@ def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) ->
     payloads = split_frames(read_if_exists(path, read_file) or b"")
     if payloads:
         version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
-        if version not in (1, 2):
+        if version not in (1, 2, 3):
             check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
     return payloads
 
@@ -317,9 +317,11 @@ class SegmentFiles(Generic[EntryT, StateT]):
         return 0 if start > index else _get_size(self._read_segment(start, index + 1 - start))
 
     def _decode_header(self, payload: memoryview) -> LogSnapshot[StateT]:
-        data = msgspec.msgpack.decode(payload, type=SegmentHeader).state
-        state = msgspec.msgpack.decode(data, type=type(self._log_format.initial_state))
-        return LogSnapshot(state, msgspec.msgpack.decode(data, type=_Voters).excluded_ids)
+        header = msgspec.msgpack.decode(payload, type=SegmentHeader)
+        fields = msgspec.msgpack.decode(header.state, type=dict[str, msgspec.Raw])
+        fields.pop("excluded_ids", None)
+        state = self._log_format.decode_state(msgspec.msgpack.encode(fields), header.format_version)
+        return LogSnapshot(state, msgspec.msgpack.decode(header.state, type=_Voters).excluded_ids)
 
     def _replay_segment(self, first_index: int, payloads: Sequence[memoryview]) -> LogSnapshot[StateT]:
         try:

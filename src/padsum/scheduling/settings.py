@@ -11,7 +11,9 @@ MAX_ROUND_TIMEOUT_S = 600
 MAX_AGGREGATOR_COUNT = 64
 # What cannot be done now, and has no event to wait for, is tried again after at most this long.
 MAX_RETRY_S = 0.5
-# It is also how far beyond the last round ID in the log a leader may open rounds, so it is part of the log's format.
+# A leader assigns round IDs no faster. Forced recoveries and the hospitals' replay windows rely on that.
+MAX_IDS_PER_S = 100
+# Per job.
 MAX_ACTIVE_ROUND_COUNT = 3
 # Key counts as stock if it outlives this multiple of the plan's timeout. The margin covers the age of a stock report.
 STOCK_LIFETIME_FACTOR = 1.2

@@ -15,7 +15,7 @@ from padsum.scheduling.failures import get_max_spare_count
 from padsum.scheduling.network import Floats, Mask, list_pads
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import LinkStock
+from padsum.scheduling.stock import LinkStock, StockTable
 
 BEFORE_KEY_FETCH, AFTER_KEY_FETCH, AFTER_UPLOAD, DURING_UNMASK = PHASES = range(4)
 # Spanning groups are slightly harder to find in a small field, so the simulation takes one.
@@ -82,7 +82,7 @@ class Simulation:
 
     def __post_init__(self) -> None:
         count = len(self.environment.rates)
-        self.scheduler = Scheduler(self.policy, self.settings)
+        self.scheduler = Scheduler(self.policy, self.settings, StockTable())
         self.scheduler.availability.set_members(range(count), self.now)
         self.rates = self.environment.rates.copy()
         self._generator = np.random.default_rng(self.seed)
@@ -148,7 +148,10 @@ class Simulation:
             if self.environment.has_split_pools:
                 total_bytes = stock.stock_bytes + self.pool_bytes[peers, hospital_id]
                 stock = stock._replace(stock_bytes=total_bytes, outgoing_bytes=stock.stock_bytes)
-            self.scheduler.observe_stock(hospital_id, peers, stock, self.now, len(self.rounds))
+            table, required_bytes = self.scheduler.stock, 2 * self.scheduler.required_pad_bytes
+            # No report is sampled while a round is active, so each is like the first of a session.
+            table.start_session(hospital_id)
+            table.record_report(hospital_id, peers, stock, self.now, 3.0, required_bytes)
         if is_due:
             self._reported_at = self.now
 

@@ -1,4 +1,4 @@
-"""What a leader has measured, for its successor. It is advice only: no round's safety depends on it."""
+"""What a job's scheduler has measured, for its successor. It is advice only: no round's safety depends on it."""
 
 from typing import Annotated, Literal
 
@@ -40,7 +40,6 @@ class SchedulerState(msgspec.Struct, frozen=True):
     ready_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)]
     period_s: Seconds
     required_pad_bytes: Annotated[int, msgspec.Meta(ge=0)]
-    stock: bytes
 
 
 def export_scheduler_state(scheduler: Scheduler, now: float) -> SchedulerState:
@@ -63,7 +62,6 @@ def export_scheduler_state(scheduler: Scheduler, now: float) -> SchedulerState:
         ready_fraction=float(scheduler.quorum.ready_fraction),
         period_s=float(scheduler.period_s),
         required_pad_bytes=int(scheduler.required_pad_bytes),
-        stock=scheduler.stock.export_state(),
     )
 
 
@@ -72,7 +70,6 @@ def import_scheduler_state(scheduler: Scheduler, memory: SchedulerState, exporte
     count = len(memory.rows) // MEASUREMENTS.itemsize
     if (len(memory.rows), len(memory.absences_s)) != (count * MEASUREMENTS.itemsize, count * 4):
         raise SchedulerStateError(f"the exported availability table does not have row_count={count} whole rows")
-    scheduler.stock.import_state(memory.stock, exported_at)
     table, rows = scheduler.availability, np.frombuffer(memory.rows, MEASUREMENTS)
     is_member = np.isin(rows["hospital_id"], table.member_ids)
     ids = rows["hospital_id"][is_member]

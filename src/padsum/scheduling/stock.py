@@ -1,6 +1,7 @@
 """The leader's view of the key stock and rate of every link."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -148,8 +149,18 @@ class StockTable:
         self._reported_at: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
         self._reservations: dict[int, _Reservation] = {}
-        self._pruned_round_id = -1
-        self._max_report_age_s = 0.0
+        # By hospital ID: the rounds that may draw on its links after its last report's sample.
+        self._undrawn_round_ids: defaultdict[int, set[int]] = defaultdict(set)
+        self.max_report_age_s = 0.0
+
+    def record_draws(self, hospital_id: int, round_ids: Collection[int]) -> None:
+        """The hospital's next reports are sampled after these rounds have drawn their key."""
+        self._undrawn_round_ids[hospital_id].difference_update(round_ids)
+
+    def start_session(self, hospital_id: int) -> None:
+        """A session's reports are sampled after its start, and so after all rounds that have ended."""
+        active_ids = {key for key, reservation in self._reservations.items() if reservation.ended_at == math.inf}
+        self._undrawn_round_ids[hospital_id] &= active_ids
 
     def record_report(
         self,
@@ -157,16 +168,16 @@ class StockTable:
         peer_ids: ArrayLike,
         stock: LinkStock,
         now: float,
-        drawn_round_id: int,
         max_age_s: float,
         required_bytes: int,
     ) -> None:
         """Replace the hospital's links. A negative or non-finite value counts as zero."""
         self._failed_peer_ids.pop(hospital_id, None)
         self.add_failed_links(hospital_id, stock.failed_peer_ids)
-        if drawn_round_id < self._pruned_round_id:
-            return
-        self._reported_at[hospital_id], self._max_report_age_s = now, max_age_s
+        undrawn_ids = self._undrawn_round_ids[hospital_id]
+        if not undrawn_ids <= self._reservations.keys():
+            return  # The sample may precede a round that ended long ago.
+        self._reported_at[hospital_id], self.max_report_age_s = now, max_age_s
         peers = np.asarray(peer_ids, dtype=np.intp)
         if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
@@ -180,11 +191,7 @@ class StockTable:
         links = self._links_by_reporter.get(hospital_id)
         if links is None or not np.array_equal(links.peer_ids, peers):
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
-        debits = [
-            reservation.get_debits(hospital_id, peers, is_split)
-            for round_id, reservation in self._reservations.items()
-            if round_id > drawn_round_id
-        ]
+        debits = [self._reservations[key].get_debits(hospital_id, peers, is_split) for key in sorted(undrawn_ids)]
         links.record_report(values, is_split, debits, required_bytes, now)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
@@ -207,29 +214,30 @@ class StockTable:
         reservation = self._reservations[round_id] = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes))
         for hospital_id, links in self._links_by_reporter.items():
             links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
+        for hospital_id in layout.member_ids:
+            self._undrawn_round_ids[hospital_id].add(round_id)
         total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
 
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""
         self._reservations[round_id].ended_at = now
-        for earlier_id, reservation in sorted(self._reservations.items()):
-            if now < reservation.ended_at + self._max_report_age_s:
-                break
-            del self._reservations[earlier_id]
-            self._pruned_round_id = earlier_id
+        self._reservations = {
+            key: item for key, item in self._reservations.items() if now < item.ended_at + self.max_report_age_s
+        }
 
     def remove_hospitals(self, hospital_ids: Collection[int]) -> None:
         for hospital_id in hospital_ids:
             self._links_by_reporter.pop(hospital_id, None)
             self._failed_peer_ids.pop(hospital_id, None)
+            self._undrawn_round_ids.pop(hospital_id, None)
 
     def expire_reports(self) -> None:
         self._reported_at.clear()
 
     def select_reporting(self, hospital_ids: Collection[int], now: float) -> list[int]:
         """Return, sorted, the hospitals whose report is fresh. The highest-numbered one has no link to report."""
-        ordered_ids, oldest_at = sorted(hospital_ids), now - self._max_report_age_s
+        ordered_ids, oldest_at = sorted(hospital_ids), now - self.max_report_age_s
         return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
     def build_network(
@@ -247,7 +255,7 @@ class StockTable:
         has_split_link = any(links.is_split.any() for links in reports.values())
         values = np.zeros((6 if has_split_link else 4, hub_count, count + 1))
         for row, links in reports.items():
-            loss = links.decay_rates * (min(now - links.reported_at, self._max_report_age_s) + DRAW_DELAY_S)
+            loss = links.decay_rates * (min(now - links.reported_at, self.max_report_age_s) + DRAW_DELAY_S)
             pools = np.maximum(links.pool_bytes - loss, 0)
             columns = positions.take(links.peer_ids, mode="clip")
             values[:3, row, columns] = pools[0] + pools[1], links.rates, links.capacity_bytes

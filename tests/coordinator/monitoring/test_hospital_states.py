@@ -21,7 +21,7 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     leader.handle_disconnect(3, 0.0)
     leader.handle_traffic({4: 60.0}, set(), 60.0)
     assert list_states(60.0)[2:5] == ["disconnected", "left", "silent"]
-    leader.timing.silent_since[4] = 59.5
+    leader.traffic.silent_since[4] = 59.5
     assert list_states(60.0)[4] != "silent"
 
 
@@ -37,5 +37,5 @@ def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):
     script = CheckingScript()
     script.encoders[3].weight = 0.01
     script.run_until(lambda: "privacy budget" in describe_hospitals(script.leader, script.now)[3].problem)
-    monkeypatch.setattr(type(script.leader.history.model), "is_finished", True)
+    monkeypatch.setattr(type(script.leader.job.history.model), "is_finished", True)
     assert not describe_hospitals(script.leader, script.now)[3].problem

@@ -23,6 +23,7 @@ from padsum.replication.messages import Fault
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import StockTable
 from tests.support.statuses import create_network, create_status
 
 SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0, is_endless=True)
@@ -142,7 +143,10 @@ def test_rarely_included_hospital_is_named_unless_it_has_another_problem():
 
 def test_shortage_is_listed_while_rounds_are_late_and_not_while_they_are_on_time():
     slow, pacing = replace(SHORTAGE, is_endless=False), Wait("due in 9 s", WaitCause.PACING, 9.0)
-    scheduler, layout = Scheduler(Policy(1, 11), RoundSettings()), Layout("striped", tuple(range(11)), tuple(range(11)))
+    scheduler, layout = (
+        Scheduler(Policy(1, 11), RoundSettings(), StockTable()),
+        Layout("striped", tuple(range(11)), tuple(range(11))),
+    )
     scheduler.availability.set_members(range(11), 0.0)
     scheduler.expected_shortage = slow
     assert select_shortage(pacing, scheduler) is None

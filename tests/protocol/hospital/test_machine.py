@@ -122,8 +122,8 @@ def test_suspension_counts_towards_the_age_of_an_update(buffered_type, suspensio
         assert any(isinstance(effect, DrawPads) for effect in hospital.poll()) == is_masked
     else:
         script._poll_hospital(0)
-        next_model = TrainingModel((*script.leader.history.model.steps, (99, (0,) * TrainingModel.task.length)))
-        assert hospital._updates.is_ready(next_model, script.now) == is_masked
+        next_model = TrainingModel((*script.leader.job.history.model.steps, (99, (0,) * TrainingModel.task.length)))
+        assert hospital.job.updates.is_ready(next_model, script.now) == is_masked
 
 
 @pytest.mark.parametrize(("method_name", "purpose"), [("mask_update", "mask"), ("compute_response", "response")])

@@ -11,7 +11,7 @@ from tests.protocol.scripting import POLICY, TrainingModel
 
 DURATION = 100
 # From readiness to the plan, and from the plan to the masking.
-PLAN_DELAY, MASK_DELAY = 10, 40
+PLAN_DELAY = 10
 
 
 def run_hospital(min_period, is_pipelined=True):
@@ -33,7 +33,6 @@ def run_hospital(min_period, is_pipelined=True):
         if now == plan_at:
             updates.record_claim(model, len(plan_times) + 1, now)
             plan_times.append(now)
-        if plan_at is not None and now == plan_at + MASK_DELAY:
             ages.append(plan_at - updates.take_update(model, plan)[0].started_at)
             updates.record_outcome((), 1)
             plan_at = None
@@ -54,7 +53,7 @@ def test_training_limits_the_period_only_by_its_own_duration_and_no_update_is_wa
 @pytest.mark.parametrize(("min_period", "is_pipelined"), [(400, True), (0, False)])
 def test_computation_follows_the_masking_unless_rounds_wait_for_it(min_period, is_pipelined):
     plan_times, ages, _ = run_hospital(min_period, is_pipelined)
-    assert ages[-1] == plan_times[-1] - plan_times[-2] - MASK_DELAY
+    assert ages[-1] == plan_times[-1] - plan_times[-2]
 
 
 @pytest.mark.parametrize(("is_finished", "expected_problem"), [(False, "sign it again"), (True, "")])

@@ -26,7 +26,7 @@ def test_expired_key_accumulates_across_reconnections_and_restarts():
     leader, hospital_id, totals = create_leader(), HOSPITAL_COUNT - 1, []
     for boot_index, expired_bytes in ((0, 100), (0, 150), (1, 140), (2, 190)):
         leader.handle_hello(hospital_id, create_hello(boot_index, is_confirmed=True), 0.0)
-        leader.handle_message(hospital_id, StockReport(0, 1, b"", b"", expired_bytes), 0.0)
+        leader.handle_message(hospital_id, StockReport((), 1, b"", b"", expired_bytes), 0.0)
         leader.handle_disconnect(hospital_id, 0.0)
         totals.append(leader.sessions.expired_key_bytes)
     assert totals == [100, 150, 150, 200]

@@ -1,5 +1,7 @@
 """The leader's weight limit and its search for faulty hospitals, with real hospital state machines."""
 
+from functools import partial
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from padsum.events import HospitalSuspended
 from padsum.masking.task import Task
 from padsum.protocol import log
+from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import Status
 from padsum.protocol.weights import PROBE_LIMIT
@@ -59,7 +62,7 @@ class CheckingScript(Script):
         super().__init__()
         self.encoders = [SiteEncoder(self._generator, None, None) for _ in self.hospitals]
         for hospital, encoder in zip(self.hospitals, self.encoders, strict=True):
-            hospital._updates._encoder = encoder
+            hospital._create_updates = partial(Updates, encoder, 600.0)
 
     def save_rounds(self, count):
         """Return the weight limit and the participants of the last of `count` more rounds."""
@@ -126,7 +129,7 @@ def test_only_a_statistic_round_waits_for_a_hospital_that_is_still_computing(mod
 
 def test_sum_of_a_probe_does_not_predict_the_next_field():
     script, totals = CheckingScript(CenteringModel), []
-    script.leader.planner.widths.record_sum = lambda task, total, participant_count: totals.append(total)
+    script.leader.job.planner.widths.record_sum = lambda task, total, participant_count: totals.append(total)
 
     assert script.save_rounds(1)[0] == PROBE_LIMIT and not totals
     assert script.save_rounds(1)[0] == 1.0 and len(totals) == 1
@@ -168,13 +171,13 @@ def test_paced_round_is_previewed_in_its_own_field_while_the_hospitals_compute()
     widths, task = WidthController(), Task("training", 150_000, 127)
     widths.record_sum(task, np.ones(task.length, np.int64), HOSPITAL_COUNT)
     # The scripted model has too few values for its field to affect the size of a pad.
-    script.leader.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
+    script.leader.job.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
     script.run_for(10)
-    expected_pad_bytes = script.leader.scheduler.required_pad_bytes
+    expected_pad_bytes = script.leader.job.scheduler.required_pad_bytes
 
     for hospital_id in range(HOSPITAL_COUNT):
-        status = msgspec.structs.replace(script.leader.sessions.get_session(hospital_id).status, is_ready=False)
+        status = msgspec.structs.replace(script.leader.job.subscriptions.get_status(hospital_id), is_ready=False)
         script.leader.handle_message(hospital_id, status, script.now)
     script.run_for(10)
 
-    assert script.leader.scheduler.required_pad_bytes == expected_pad_bytes
+    assert script.leader.job.scheduler.required_pad_bytes == expected_pad_bytes

@@ -53,7 +53,7 @@ class StatusBuilder:
         if term is None or include_links or len(term.leader.sessions.member_ids) < LARGE_ROSTER_SIZE:
             return self._build_status(term, include_links)
         leader, started_at = term.leader, get_monotonic_time()
-        key = leader.term, leader.state.job_status, leader.sessions.roster.version
+        key = leader.term, leader.state.job.status, leader.sessions.roster.version
         if self._cached is None or self._cached[0] != key or started_at >= self._cached[1]:
             status, now = self._build_status(term, include_links), get_monotonic_time()
             self._cached = key, now + REUSE_FACTOR * (now - started_at), status
@@ -62,8 +62,8 @@ class StatusBuilder:
     def _build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
         # The leader's own disk may lag behind its commits.
         state = self._replica.state if term is None else term.leader.state
-        if state.version_entry is not None:
-            self.recent_rounds.observe_version(state.version_entry)
+        if state.job.version_entry is not None:
+            self.recent_rounds.observe_version(state.job.version_entry)
         status, now = self._describe_replica(state), get_monotonic_time()
         if term is None:
             self.links = None
@@ -92,18 +92,18 @@ class StatusBuilder:
             policy=config.policy,
             scheme=config.rounds.scheme,
             roster_version=roster.version,
-            version_round_id=state.version.round_id,
+            version_round_id=state.job.version.round_id,
             saved_round_count=state.saved_round_count,
             abandoned_round_count=state.abandoned_round_count,
-            closed_round_count=state.job_closed_round_count,
+            closed_round_count=state.job.closed_round_count,
             update_count=state.update_count,
             used_key_bytes=state.used_key_bytes,
             drawn_key_bytes=state.drawn_key_bytes,
-            job_status=state.job_status,
+            job_status=state.job.status,
             waiting_cause="replication" if replication.waiting_for else "leader",
             waiting_for=replication.waiting_for or f"{config.name} does not lead, and no leader has answered",
             certificate_expires_at=read_certificate(config.credentials.certificate_path).not_valid_after_utc,
-            version_age_s=None if state.version_entry is None else max(now - state.version_entry.wall_time, 0),
+            version_age_s=None if state.job.version_entry is None else max(now - state.job.version_entry.wall_time, 0),
             model_age_s=None if model_wall_time is None else max(now - model_wall_time, 0),
             member_expiry_times={name: item for name, item in get_peer_expiry_times().items() if name in member_names},
         )
@@ -113,14 +113,15 @@ class StatusBuilder:
         if self.links is None or self.links.term != leader.term or now >= self.links.expires_at:
             self.links = analyze_links(leader, now)
         connected_ids = sessions.get_accepted_ids()
-        training_s = sessions.get_training_duration(connected_ids) if connected_ids else 0.0
+        training_s = leader.job.subscriptions.get_training_duration(connected_ids) if connected_ids else 0.0
         return LeaderFindings(
             key_source_problems=term.key_relay.get_problems(),
             links=self.links.summary,
             rare_inclusions=self.recent_rounds.find_rarely_included(connected_ids),
-            key_shortage=select_shortage(leader.wait, leader.scheduler) if is_running else None,
+            key_shortage=select_shortage(leader.job.wait, leader.job.scheduler) if is_running else None,
             # The stock lifetime covers the timeout of a plan.
-            stall_timeout_s=STALL_CYCLE_COUNT * (max(leader.timing.period_s, sessions.stock_lifetime_s) + training_s),
+            stall_timeout_s=STALL_CYCLE_COUNT
+            * (max(leader.job.timing.period_s, sessions.stock_lifetime_s) + training_s),
         )
 
 
@@ -139,7 +140,7 @@ def select_shortage(wait: Wait | None, scheduler: Scheduler) -> Wait | None:
 
 
 def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: bool, now: float) -> FederationStatus:
-    model = leader.history.model if leader.history is not None else None
+    model = leader.job.history.model if leader.job.history is not None else None
     progress = model.progress if isinstance(model, GlobalModel) else None
     privacy = PrivacySettings() if progress is None else progress.job.privacy
     job_cost = 0.0 if model is None else leader.state.privacy_costs.get_job_cost(model.job_id)
@@ -159,14 +160,14 @@ def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: 
             )
             for round_id, round_ in leader.rounds.items()
         ),
-        field_bits=leader.field_bits,
+        field_bits=leader.job.field_bits,
         hospitals=describe_hospitals(leader, now),
         link_problems=tuple(
             LinkProblem(link, penalty.reason, max(penalty.ends_at - now, 0.0))
             for link, penalty in sorted(leader.health.link_penalties.items())
             if penalty.reason
         ),
-        links=tuple(leader.scheduler.get_link_table(now)) if include_links else (),
+        links=tuple(leader.job.scheduler.get_link_table(now)) if include_links else (),
     )
 
 
@@ -179,6 +180,6 @@ def _describe_wait(status: FederationStatus, leader: Leader) -> tuple[str, str]:
         return "job", "no job has been started; run `padsum job start`"
     if status.job_state != "running":
         return "job", "the job has finished" if status.is_job_finished else f"the job is {status.job_state}"
-    if leader.wait is None:
+    if leader.job.wait is None:
         return "round", "the next round is opening"
-    return leader.wait.cause.value, leader.wait.reason
+    return leader.job.wait.cause.value, leader.job.wait.reason

@@ -26,7 +26,7 @@ _RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0", 3: "padsum 0.3.0", 4: "padsum
 
 
 def describe_hospitals(leader: Leader, now: float) -> tuple[HospitalStatus, ...]:
-    live_ids = leader.get_live_ids(now)
+    live_ids = leader.job.get_live_ids(now)
     members = leader.sessions.roster.hospitals
     hospitals = (_describe_hospital(member, leader, member.member_id in live_ids, now) for member in members)
     versions = get_peer_protocol_versions()
@@ -48,13 +48,13 @@ def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStat
 
 def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float) -> HospitalStatus:
     session = leader.sessions.get_session(member.member_id)
-    report = None if session is None else session.status
+    report = leader.job.subscriptions.get_status(member.member_id)
     penalty = leader.health.hospital_penalties.get(member.member_id)
     abstention = leader.sessions.abstentions.get(member.member_id)
     shortfall = leader.sessions.policy_shortfalls.get(member.member_id)
-    is_finished = leader.history is None or leader.history.model.is_finished
-    has_ended = is_finished or leader.state.job_status == "stopped"
-    if leader.state.job_status == "stopped" and abstention in ("refused", "awaiting approval"):
+    is_finished = leader.job.history is None or leader.job.history.model.is_finished
+    has_ended = is_finished or leader.state.job.status == "stopped"
+    if leader.state.job.status == "stopped" and abstention in ("refused", "awaiting approval"):
         # Neither decision applies to the next job.
         abstention = None
     if abstention == "left":
@@ -63,7 +63,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         state = "disconnected"
     elif shortfall or (penalty is not None and now < penalty.ends_at):
         state = "left out"
-    elif now - leader.timing.silent_since.get(member.member_id, now) >= MIN_REPORTED_SILENCE_S:
+    elif now - leader.traffic.silent_since.get(member.member_id, now) >= MIN_REPORTED_SILENCE_S:
         state = "silent"
     elif abstention is not None:
         state = abstention
@@ -72,18 +72,22 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
     elif report.is_ready:
         state = "ready"
     else:
-        state = "idle" if is_finished or leader.state.job_status != "running" or report.problem else "training"
+        state = "idle" if is_finished or leader.state.job.status != "running" or report.problem else "training"
     problems = [
         shortfall and f"its policy is stricter: {shortfall}",
         penalty and penalty.reason,
         report and report.problem,
     ]
-    if report and not (has_ended or abstention) and not can_afford_limit(report.weight, leader.planner.weight_limit):
+    if (
+        report
+        and not (has_ended or abstention)
+        and not can_afford_limit(report.weight, leader.job.planner.weight_limit)
+    ):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
-    lag_count = 0 if report is None else leader.state.ended_round_id - report.ended_round_id
+    lag_count = 0 if report is None else leader.job.subscriptions.count_lag(report)
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
         problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
-    if session is not None and (upload_s := leader.scheduler.get_slow_upload(member.member_id)):
+    if session is not None and (upload_s := leader.job.scheduler.get_slow_upload(member.member_id)):
         # Uploads may take a little over a third of `timeout_s`.
         timeout_s = 3 * math.ceil(upload_s)
         advice = (
@@ -96,10 +100,10 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         member.member_id,
         member.name,
         state,
-        leader.state.last_included_round_ids.get(member.member_id),
+        leader.state.job.get_included_round_id(member.member_id) or None,
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
-        missed_round_count=leader.state.count_missed_rounds(member.member_id),
+        missed_round_count=leader.state.job.count_missed_rounds(member.member_id),
         remaining_epsilon=None
         if report is None
         else interpolate_epsilon(report.budget.remaining_cost, report.budget.delta),

@@ -54,7 +54,7 @@ def summarize_links(
 
 def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     """Only links between connected hospitals count, since the others' reports are out of date."""
-    network = leader.scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.timing.silent_ids, now)
-    pad_bytes = leader.scheduler.required_pad_bytes
-    summary = summarize_links(network, pad_bytes, tuple(leader.scheduler.get_excluded_hospitals(now)))
+    network = leader.job.scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
+    pad_bytes = leader.job.scheduler.required_pad_bytes
+    summary = summarize_links(network, pad_bytes, tuple(leader.job.scheduler.get_excluded_hospitals(now)))
     return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary)

@@ -13,11 +13,19 @@ from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 
 
-class DurableState(msgspec.Struct, frozen=True):
-    """All that the protocol keeps on a hospital's disk. `witness` is the latest log entry that it has acted on."""
+class DurableState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """All that the protocol keeps on a hospital's disk. `witness` is the latest log entry that it has acted on.
 
-    version: ModelVersion = ModelVersion()
+    `versions` is by job ID, and keeps the jobs that have ended.
+    """
+
+    versions: dict[str, ModelVersion] = {}
     witness: Entry | None = None
+
+    @property
+    def version(self) -> ModelVersion:
+        """The latest of any job."""
+        return max(self.versions.values(), key=lambda version: version.position, default=ModelVersion())
 
 
 @dataclass(frozen=True)
@@ -99,7 +107,7 @@ class VoidPads:
 class ReportStock:
     """Read the stock of the links to `peer_ids`. Answer with `handle_stock`."""
 
-    drawn_round_id: int
+    drawn_round_ids: tuple[int, ...]
     roster_version: int
     peer_ids: tuple[int, ...]
     min_lifetime_s: float

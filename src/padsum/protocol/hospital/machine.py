@@ -2,28 +2,30 @@
 
 Feed it inputs through the `handle_*` methods. After any of them, and at `deadline`, call `poll` and carry out the
 returned effects in order.
+
+It owns what all jobs share: the session, the roster, the replay window, the rounds and the stock reports. Each job has
+a JobParticipant.
 """
 
 import math
 import statistics
-from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from operator import attrgetter
-
-import msgspec
+from typing import Any
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
-from padsum.masking.layout import build_scheme
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
-from padsum.protocol.assignments import MemberAssignment, verify_boot_nonce
+from padsum.protocol.assignments import verify_boot_nonce
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.checks import check_plan
 from padsum.protocol.hospital.effects import (
+    Compute,
     DrawPads,
+    DurableState,
     Effect,
     FetchPads,
     InstallRoster,
@@ -34,10 +36,13 @@ from padsum.protocol.hospital.effects import (
     Send,
     VoidPads,
 )
+from padsum.protocol.hospital.participant import JobParticipant
+from padsum.protocol.hospital.replay_window import ReplayWindow
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
 from padsum.protocol.hospital.session import LeaderSession
+from padsum.protocol.hospital.stock_reporter import StockReporter
 from padsum.protocol.hospital.updates import Updates
-from padsum.protocol.hospital.versions import Versions
+from padsum.protocol.hospital.versions import CatchUp, DurableRecord, Versions
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
     Abstention,
@@ -49,12 +54,10 @@ from padsum.protocol.messages import (
     Resend,
     RosterOffer,
     SessionAccepted,
-    Status,
     StockLifetime,
     Witness,
 )
 from padsum.protocol.model import Model
-from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.protocol.round_messages import (
     Abandon,
@@ -70,7 +73,6 @@ from padsum.protocol.round_messages import (
 )
 from padsum.protocol.signing import Signer
 from padsum.protocol.stock_reports import build_stock_report
-from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 from padsum.scheduling.stock import LinkStock
 
 
@@ -108,10 +110,11 @@ class Hospital:
         self,
         identity: HospitalIdentity,
         signed_roster: SignedRoster,
-        versions: Versions,
-        updates: Updates,
+        durable_state: DurableState,
+        load_model: Callable[[Any], Model],
+        create_updates: Callable[[], Updates],
         clock: Callable[[], float],
-        get_abstention: Callable[[], Abstention | None] = lambda: None,
+        get_abstention: Callable[[Model | None], Abstention | None] = lambda _: None,
     ) -> None:
         self.session = LeaderSession()
         self.roster = signed_roster.roster
@@ -120,25 +123,26 @@ class Hospital:
         self._identity = identity
         # The job of the last process, for a Witness: a restarted hospital has no model until a leader accepts it.
         self.stored_job_id = ""
-        self._versions = versions
-        self._updates = updates
+        self._durable = DurableRecord(durable_state)
+        self._catch_up = CatchUp()
+        self._load_model = load_model
+        self._create_updates = create_updates
         self._clock = clock
         self._backlog = Backlog()
         self._get_abstention = get_abstention
         self._effects: list[Effect] = []
         self.acceptance: SessionAccepted | None = None
-        # By ascending round ID.
+        self._replay_window = ReplayWindow()
         self._rounds: dict[int, _ActiveRound] = {}
-        self._last_plan_round_id = 0
-        self._recent_plans: deque[RoundPlan] = deque(maxlen=MAX_ACTIVE_ROUND_COUNT)
-        # These follow the current leader and only inform its scheduling.
-        self._seen_plan_round_id = self._drawn_round_id = self._ended_round_id = 0
-        self._sent_status: Status | None = None
-        # Whether the leader counts on the update of `_sent_status`, which no plan has claimed.
-        self._has_offered_update = False
-        self._is_reading_stock = self._has_reported_stock = False
-        self._report_stock_at = math.inf
-        self._stock_lifetime_s = 0.0
+        self._stock = StockReporter()
+        # By job ID. Until a leader names a job, there is one without a model.
+        self.jobs = {UNNAMED_JOB_ID: self._create_job(UNNAMED_JOB_ID, is_confirmed=False)}
+
+    @property
+    def job(self) -> JobParticipant:
+        """The only job. The leader's messages name none, and so belong to this one."""
+        [job] = self.jobs.values()
+        return job
 
     def handle_message(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         if isinstance(message, Beacon):
@@ -146,11 +150,11 @@ class Hospital:
         elif coordinator_id != self.session.leader_id:
             return
         elif isinstance(message, ModelSnapshot) or (isinstance(message, Publish) and not self.session.is_accepted):
-            self._versions.buffer_catch_up(message)
+            self._catch_up.add_message(message)
         elif self.session.is_accepted or isinstance(message, SessionAccepted):
             try:
                 self._handle_leader_message(message)
-                self._updates.model_current_at = self._backlog.get_arrival_time(self._clock())
+                self.job.updates.model_current_at = self._backlog.get_arrival_time(self._clock())
             except PadsumError as error:
                 round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
                 self.refuse_message(coordinator_id, round_id, error)
@@ -161,8 +165,8 @@ class Hospital:
                     self.session.end_session()
 
     def build_witness(self) -> Witness:
-        model = self._versions.model
-        return Witness(self._versions.durable.witness, self.stored_job_id if model is None else model.task.task_id)
+        model = self.job.model
+        return Witness(self._durable.state.witness, self.stored_job_id if model is None else model.task.task_id)
 
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(
@@ -201,29 +205,29 @@ class Hospital:
                 decline = Decline(request.round_id, decline.reason, True, failed_peer_ids)
             self._effects.append(Send(decline))
 
-    def handle_contribution(self, result: object) -> None:
-        """`result` is the contribution, or the PadsumError that prevented it."""
-        self._updates.handle_contribution(result, self._clock())
+    def handle_contribution(self, request: Compute, result: object) -> None:
+        """`result` is the contribution, or the PadsumError that prevented it. That of a replaced job is dropped."""
+        for job in self.jobs.values():
+            if job.computation is request:
+                job.updates.handle_contribution(result, self._clock())
 
     def handle_stock(self, request: ReportStock, stock: LinkStock) -> None:
-        # A SessionAccepted during the read has made the next report due.
-        self._is_reading_stock, self._has_reported_stock = (
-            False,
-            self._has_reported_stock or self._report_stock_at > -math.inf,
-        )
-        self._effects.append(Send(build_stock_report(request.drawn_round_id, request.roster_version, stock)))
+        if self._stock.finish_read():
+            self._effects.append(Send(build_stock_report(request.drawn_round_ids, request.roster_version, stock)))
 
     def poll(self) -> list[Effect]:
         """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""
         self._backlog.get_arrival_time(now := self._clock())
-        self._discard_expired_rounds(now)
+        self._discard_rounds()
         self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
-        self._updates.release_contribution(now)
-        self._start_training(now)
-        successor_at = self._updates.successor_at
-        self.deadline = min(self.deadline, self._updates.release_at, successor_at if successor_at > now else math.inf)
+        for job in self.jobs.values():
+            if computation := job.start_training(self.session.leader_id is not None, now):
+                # Training needs no fsync, so it starts ahead of one.
+                self._effects.insert(0, computation)
+            self.deadline = min(self.deadline, job.get_deadline(now))
+            if self.session.is_accepted:
+                self._effects += job.report_readiness(self._can_draw(job), now)
         if self.acceptance is not None and self.session.is_accepted:
-            self._report_readiness(self.acceptance, now)
             self._report_stock(self.acceptance, now)
         effects, self._effects = self._effects, []
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
@@ -242,12 +246,12 @@ class Hospital:
         if self.session.handle_beacon(coordinator_id, beacon, self._clock()):
             self._backlog.end_backlog(self._clock())
             self._effects.append(Send(witness := self.build_witness(), coordinator_id))
-            model = self._versions.model
-            ready_task_id = model.task.task_id if model and self._can_offer_update(model, self._clock()) else ""
+            job, model = self.job, self.job.model
+            ready_task_id = job.get_ready_task_id(self._clock()) if self._can_draw(job) else ""
             hello = Hello(
                 term=self.session.term,
                 boot_nonce=self._identity.boot_nonce,
-                is_confirmed=self._versions.is_confirmed,
+                is_confirmed=job.versions.is_confirmed,
                 roster_version=self.roster.version,
                 model_digest=b"" if model is None else model.digest,
                 session_number=self.session.session_number,
@@ -257,11 +261,7 @@ class Hospital:
                 ready_task_id=ready_task_id,
                 witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
                 policy=self._identity.policy,
-                planned_key_bytes={
-                    plan.round_id: plan.count_key_bytes(build_scheme(plan.layout, plan.task, plan.policy))
-                    for plan in self._recent_plans
-                    if plan.round_id > self._versions.durable.version.round_id
-                },
+                planned_key_bytes=job.count_planned_key(),
                 import_id=self._identity.import_id,
                 former_hospital_ids=self._identity.former_hospital_ids,
             )
@@ -272,22 +272,21 @@ class Hospital:
             case SessionAccepted():
                 self._handle_acceptance(message)
             case StockLifetime(lifetime_s):
-                self._stock_lifetime_s, self._report_stock_at = lifetime_s, -math.inf
-            case Open(plan):
-                self._seen_plan_round_id = plan.round_id
-                self._handle_plan(plan, message.assignment)
-                self._updates.is_pipelined = message.is_pipelined
+                self._stock.request_report(lifetime_s)
+            case Open():
+                self._handle_plan(self.job, message)
             case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
                 messages = round_.sent_messages
                 self._effects += [item for item in messages if needs_upload or not isinstance(item.message, Upload)]
             case Manifests() | Close() | Unmask():
                 self._handle_round_message(message)
             case Publish():
-                self._handle_publish(message)
+                self._handle_publish(self.job, message)
             case Abandon(round_id):
-                self._end_rounds(round_id, included_round_id=0)
+                self.job.end_rounds(round_id, included_round_id=0)
+                self._stock.record_draws([round_id])
                 # The round may have been lost with a key server, so the leader waits for new reports.
-                self._report_stock_at = -math.inf
+                self._stock.request_report()
 
     def _adopt_roster(self, offered: SignedRoster) -> bool:
         if is_newer := check_successor(self._signed_roster, offered, self._identity.authority_public_key):
@@ -300,54 +299,56 @@ class Hospital:
             self._adopt_roster(acceptance.signed_roster)
         if acceptance.roster_version is not None and acceptance.roster_version < self.roster.version:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.session.leader_id))
-        previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot
-        self._effects += self._versions.handle_acceptance(acceptance)
+        catch_up, self._catch_up = self._catch_up, CatchUp()
+        self.job.versions.check_version(acceptance.version)
+        model = catch_up.build_model(acceptance, self.job.model, self._load_model)
+        if model is not None and model.job_id not in self.jobs:
+            self.job.end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
+            self.jobs = {model.job_id: self._create_job(model.job_id, self.job.versions.is_confirmed)}
+        self._effects += self.job.handle_acceptance(acceptance, model, catch_up.snapshot is not None)
         if acceptance.witness_entry is not None:
-            self._effects.append(self._versions.persist_witness(acceptance.witness_entry))
-        self.acceptance, self._sent_status = acceptance, None
-        self._stock_lifetime_s, self._report_stock_at = acceptance.stock_lifetime_s, -math.inf
-        self._has_reported_stock &= self.session.is_accepted
-        self._seen_plan_round_id = self._drawn_round_id = 0
-        self._discard_rounds(self._rounds.keys() - set(acceptance.active_round_ids))
+            self._effects.append(self._durable.persist_witness(acceptance.witness_entry))
+        if not self.session.is_accepted:
+            self._stock.start_session()
+        self._stock.request_report(acceptance.stock_lifetime_s)
+        self.acceptance = acceptance
         self.session.handle_acceptance()
-        self._end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
-        self._updates.synchronize_costs(acceptance.job_costs, self._versions.model, acceptance.closed_round_count)
-        if (model := self._versions.model) is not None:
-            is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
-            self._updates.handle_model(model, is_descendant)
 
-    def _handle_publish(self, step: Publish) -> None:
+    def _create_job(self, job_id: str, is_confirmed: bool) -> JobParticipant:
+        """A job replaces its predecessor, so its versions follow those of all earlier jobs."""
+        versions = Versions(job_id, self._durable, self._durable.state.version, is_confirmed)
+        return JobParticipant(versions, self._create_updates(), self._backlog, self._get_abstention)
+
+    def _handle_publish(self, job: JobParticipant, step: Publish) -> None:
         body = step.entry.body
         if not isinstance(body, RoundSaved):
             raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
         if body.round_id in self._rounds:
             self._rounds[body.round_id].content.check_saved_list(body.participant_ids)
-        self._effects += self._versions.handle_publish(step, body)
-        self._end_rounds(body.round_id, body.round_id if self._identity.hospital_id in body.participant_ids else 0)
-        if self._versions.model is not None:
-            self._updates.handle_model(self._versions.model, True)
+        self._effects += job.handle_publish(step, body, self._identity.hospital_id in body.participant_ids)
+        self._stock.record_draws([body.round_id])
 
-    def _handle_plan(self, plan: RoundPlan, assignment: MemberAssignment) -> None:
-        identity, model = self._identity, self._versions.model
-        if plan.round_id in self._rounds and self._rounds[plan.round_id].content.plan.plan_hash == plan.plan_hash:
+    def _handle_plan(self, job: JobParticipant, message: Open) -> None:
+        identity, model, plan, assignment = self._identity, job.model, message.plan, message.assignment
+        job.observe_plan(plan.round_id)
+        if (active := self._get_round(plan.round_id)) and active.content.plan.plan_hash == plan.plan_hash:
             return
-        last_round_id = max(self._last_plan_round_id, self._versions.durable.version.round_id)
-        if plan.round_id <= last_round_id:
-            raise ProtocolError(f"round_id={plan.round_id} does not exceed the last round_id={last_round_id}")
+        job.versions.check_round_id(plan.round_id)
         if model is None:
             raise ProtocolError("a plan arrived before any model")
-        if self._get_abstention() == "left":
+        if job.abstention == "left":
             raise ProtocolError("this hospital has left the federation")
         check_plan(plan, identity.policy, self.roster, model)
         verify_boot_nonce(
             plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof, assignment.skipped_ids
         )
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
-        self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_, model), plan.round_id
-        self._recent_plans.append(plan)
-        self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
-        # A leader opens a round only after the uploads of the previous one.
-        self._drawn_round_id = plan.round_id - 1
+        self._replay_window.accept_id(plan.round_id)
+        # A job opens a round only after the uploads of its previous one.
+        self._stock.record_draws(job.round_ids)
+        self._rounds[plan.round_id] = _ActiveRound(round_, model)
+        job.add_round(plan, message.is_pipelined)
+        self._discard_rounds()
         layout, policy = plan.layout, plan.policy
         event = PlanAccepted(
             plan.round_id,
@@ -362,23 +363,19 @@ class Hospital:
         )
         self._effects.append(RecordEvent(event))
         if identity.hospital_id in layout.contributor_ids:
-            self._has_offered_update = False
             try:
-                self._effects.append(self._claim_update(self._rounds[plan.round_id], assignment.skipped_ids))
+                self._effects.append(self._claim_update(job, self._rounds[plan.round_id], assignment.skipped_ids))
             except PadsumError as error:
                 self._effects.append(Send(Decline(plan.round_id, truncate_text(error), is_holding=True)))
 
-    def _claim_update(self, round_: _ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
+    def _claim_update(self, job: JobParticipant, round_: _ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
         plan = round_.content.plan
-        if not self._has_update(round_.model, self._clock()):
-            raise ProtocolError("no update is ready")
-        self._updates.record_claim(round_.model, plan.round_id, self._clock())
-        update, vector = self._updates.take_update(round_.model, plan)
+        update, vector = job.take_update(plan, self._is_drawing(job), self._clock())
         round_.masking_event = UpdateMasked(plan.round_id, update.update_id, update.base_round_id, skipped_ids)
         return round_.content.request_pads(vector, skipped_ids)
 
     def _upload_update(self, round_: _ActiveRound, pads: Mapping[int, Pad]) -> list[Effect]:
-        if abstention := self._get_abstention():
+        if abstention := self._get_abstention(round_.model):
             raise ProtocolError(f"this hospital sends no update: {abstention}")
         assert round_.masking_event is not None
         return [RecordEvent(round_.masking_event), *round_.content.mask_update(pads, round_.model)]
@@ -397,90 +394,41 @@ class Hospital:
                 self._add_round_effects(round_, round_.content.handle_manifests(message))
             case Close():
                 self._effects += round_.content.confirm_list(message)
-                self._versions.note_witness(message.entry)
-                self._drawn_round_id = max(self._drawn_round_id, message.round_id)
+                self._durable.note_witness(message.entry)
+                self._stock.record_draws([message.round_id])
                 round_.sent_messages.clear()
             case Unmask():
                 self._effects += round_.content.handle_unmask(message)
 
     def _get_round(self, round_id: int) -> _ActiveRound | None:
-        self._discard_expired_rounds(self._clock())
+        self._discard_rounds()
         return self._rounds.get(round_id)
 
-    def _discard_expired_rounds(self, now: float) -> None:
-        self._discard_rounds([key for key, round_ in self._rounds.items() if now >= round_.content.timeout_at])
-
-    def _discard_rounds(self, round_ids: Iterable[int]) -> None:
-        for round_id in sorted(round_ids):
+    def _discard_rounds(self) -> None:
+        """Destroy the pads of the rounds that have timed out, or that their job has ended or displaced."""
+        now, ended_ids = self._clock(), set(self._rounds)
+        for job in self.jobs.values():
+            job.round_ids = [key for key in job.round_ids if now < self._rounds[key].content.timeout_at]
+            ended_ids.difference_update(job.round_ids)
+        for round_id in sorted(ended_ids):
             self._effects += self._rounds.pop(round_id).content.end()
 
-    def _end_rounds(self, ended_round_id: int, included_round_id: int) -> None:
-        self._discard_rounds([round_id for round_id in self._rounds if round_id <= ended_round_id])
-        self._updates.record_outcome(self._rounds, included_round_id)
-        self._ended_round_id, self._drawn_round_id = ended_round_id, max(self._drawn_round_id, ended_round_id)
+    def _is_drawing(self, job: JobParticipant) -> bool:
+        """A failed draw costs its update's privacy budget, so a hung key server must not get several."""
+        return any(self._rounds[round_id].content.is_drawing for round_id in job.round_ids)
 
-    def _has_update(self, model: Model, now: float) -> bool:
-        """After a suspension, `model` may have been replaced by a version that the hospital has not read yet."""
-        # A failed draw costs its update's budget, so a hung key server must not get several.
-        if self._get_abstention() or any(round_.content.is_drawing for round_ in self._rounds.values()):
-            return False
-        lag_s = now - self._backlog.get_arrival_time(now)
-        return (
-            self._updates.is_ready(model, now) and lag_s <= self._updates.max_staleness_s and not self._get_abstention()
-        )
-
-    def _can_offer_update(self, model: Model, now: float) -> bool:
+    def _can_draw(self, job: JobParticipant) -> bool:
         """The leader must not plan with the buffered key of an earlier session."""
-        if self._identity.buffers_key and not (self.session.is_accepted and self._has_reported_stock):
+        if self._identity.buffers_key and not (self.session.is_accepted and self._stock.has_reported):
             return False
-        return self._has_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
-
-    def _start_training(self, now: float) -> None:
-        model = self._versions.model
-        if model is None or self.acceptance is None or not self.acceptance.is_job_running or self._get_abstention():
-            return
-        if self.session.leader_id is None and model.can_overlap(1):
-            # Training during an outage makes the hospital ready as soon as it reconnects.
-            self._updates.is_pipelined = True
-        if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
-            # Training needs no fsync, so it starts ahead of one.
-            self._effects.insert(0, computation)
-
-    def _report_readiness(self, acceptance: SessionAccepted, now: float) -> None:
-        model = self._versions.model
-        is_ready = model is not None and acceptance.is_job_running and self._can_offer_update(model, now)
-        status = Status(
-            ended_round_id=self._ended_round_id,
-            task_id="" if model is None else model.task.task_id,
-            is_ready=is_ready,
-            problem=truncate_text(self._updates.problem),
-            plan_round_id=max(self._seen_plan_round_id, self._ended_round_id) if is_ready else 0,
-            training_s=self._updates.training_s,
-            abstention=self._get_abstention(),
-            # An approval changes the weight of a release without any round.
-            weight=self._updates.get_weight(model) if model is not None and model.is_release() else 1.0,
-        )
-        # The leader knows that its plan has claimed the update, so that change needs no message.
-        sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
-        get_fields = attrgetter("ended_round_id", "problem", "abstention")
-        if is_claimed and sent and not self._has_offered_update and get_fields(sent) == get_fields(status):
-            return
-        if status != sent:
-            self._sent_status, self._has_offered_update = status, is_ready
-            weight = 1.0 if model is None else self._updates.get_weight(model)
-            status = msgspec.structs.replace(status, weight=weight, budget=self._updates.build_budget_report())
-            self._effects.append(Send(status))
+        return not self._is_drawing(job)
 
     def _report_stock(self, acceptance: SessionAccepted, now: float) -> None:
-        if self._is_reading_stock:
-            return
-        if now >= self._report_stock_at:
-            self._is_reading_stock, self._report_stock_at = True, now + acceptance.report_interval_s
+        if now >= self._stock.deadline:
             identity = self._identity
             member_ids = self.roster.hospital_ids if identity.has_higher_peers(self.roster) else ()
             peer_ids = tuple(sorted(key for key in member_ids if key > identity.hospital_id))
             self._effects.append(
-                ReportStock(self._drawn_round_id, self.roster.version, peer_ids, self._stock_lifetime_s)
+                self._stock.start_read(self.roster.version, peer_ids, now + acceptance.report_interval_s)
             )
-        else:
-            self.deadline = min(self.deadline, self._report_stock_at)
+        self.deadline = min(self.deadline, self._stock.deadline)

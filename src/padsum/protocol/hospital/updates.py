@@ -1,7 +1,8 @@
-"""A hospital's updates between training and masking."""
+"""One job's updates between training and masking."""
 
+import itertools
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -17,10 +18,8 @@ from padsum.protocol.plan import RoundPlan
 MAX_PENDING_COUNT = 2
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 60.0
-# In multiples of the training's duration (journal/decisions/round-cpu.md): with a shorter period, the next computation
-# starts when a plan claims the last one's update. With one below MAX_LEAD_PERIOD it starts LEAD_TIME before the
-# expected plan, which makes its model that much older.
-MAX_OVERLAP_PERIOD = 2.0
+# In multiples of the training's duration (journal/decisions/round-cpu.md): with a period below MAX_LEAD_PERIOD, the
+# next computation starts LEAD_TIME before the expected plan, which makes its model that much older.
 MAX_LEAD_PERIOD = 1.5
 LEAD_TIME = 0.35
 
@@ -68,7 +67,8 @@ class PendingUpdate:
 class Updates:
     """An update is usable while its base is the current model, or was within the last `max_staleness_s`."""
 
-    def __init__(self, encoder: Encoder, max_staleness_s: float) -> None:
+    def __init__(self, encoder: Encoder, max_staleness_s: float, update_ids: Iterator[int] | None = None) -> None:
+        """All jobs of a process share `update_ids`, which name the updates in its audit log."""
         self.problem = ""
         self.retry_at = -math.inf
         self.training_s = 0.0
@@ -84,12 +84,12 @@ class Updates:
         self._encoder = encoder
         self._pending: dict[str, PendingUpdate] = {}
         self._computing: PendingUpdate | None = None
-        self._update_count = 0
+        self._update_ids = update_ids or itertools.count(1)
         self._lineage = 0
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = self._has_job_ended = False
         self._pending_round_id: int | None = None
-        self._claimed_round_id, self._claimed_at = 0, -math.inf
+        self._claimed_round_count, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
         self._next_successor_at = math.inf
 
@@ -150,9 +150,8 @@ class Updates:
         if self.can_offer(model, now, has_active_rounds=False) and not (self.is_pipelined and now >= self.successor_at):
             return None
         self.successor_at = math.inf
-        self._update_count += 1
         self._computing = PendingUpdate(
-            self._update_count,
+            next(self._update_ids),
             model.task.task_id,
             model.digest,
             round_id,
@@ -188,14 +187,11 @@ class Updates:
             if len(self._pending) > MAX_PENDING_COUNT:
                 del self._pending[next(iter(self._pending))]
 
-    def record_claim(self, model: Model, round_id: int, now: float) -> None:
-        """The plan of a new `round_id` has claimed the ready update. Training that limits the rounds goes on."""
+    def record_claim(self, model: Model, round_count: int, now: float) -> None:
+        """The last of the job's `round_count` rounds claims the ready update. The hospital may have missed some."""
         duration_s = self._pending[model.task.task_id].duration_s
-        # The hospital may have missed some rounds.
-        period_s = (now - self._claimed_at) / (round_id - self._claimed_round_id)
-        self._claimed_round_id, self._claimed_at, self._next_successor_at = round_id, now, math.inf
-        if period_s < MAX_OVERLAP_PERIOD * duration_s:
-            self.successor_at = now
+        period_s = (now - self._claimed_at) / max(round_count - self._claimed_round_count, 1)
+        self._claimed_round_count, self._claimed_at, self._next_successor_at = round_count, now, math.inf
         if period_s < MAX_LEAD_PERIOD * duration_s:
             self._next_successor_at = now + period_s - LEAD_TIME * duration_s
 

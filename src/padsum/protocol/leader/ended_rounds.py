@@ -4,18 +4,21 @@ import math
 
 from padsum.protocol.leader.latency import MIN_STRAGGLER_TIMEOUT_S
 from padsum.protocol.leader.rounds import LeaderRound
-from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.round_messages import HospitalRoundMessage
 
 
 class EndedRounds:
-    def __init__(self, sessions: Sessions, timing: Timing) -> None:
+    def __init__(self, subscriptions: Subscriptions, timing: Timing) -> None:
         self.deadline = math.inf
-        self._sessions = sessions
+        self._subscriptions = subscriptions
         self._timing = timing
         # By round ID: the round, and when it ended.
         self._rounds: dict[int, tuple[LeaderRound, float]] = {}
+
+    def __contains__(self, round_id: int) -> bool:
+        return round_id in self._rounds
 
     def add_round(self, round_: LeaderRound, now: float) -> None:
         """An inherited round is ignored."""
@@ -35,9 +38,9 @@ class EndedRounds:
         final_rounds, self.deadline = [], math.inf
         for round_id, (round_, ended_at) in list(self._rounds.items()):
             # A holder that has reported the round's end will not answer any more.
-            awaited_ids = self._sessions.select_lagging_ids(round_.get_unanswered_ids(), round_id)
+            awaited_ids = self._subscriptions.select_lagging_ids(round_.get_unanswered_ids(), round_id)
             due_at = ended_at + MIN_STRAGGLER_TIMEOUT_S
-            if not self._timing.transferring_ids.isdisjoint(awaited_ids):
+            if not self._timing.traffic.transferring_ids.isdisjoint(awaited_ids):
                 due_at += ended_at - round_.started_at
             if awaited_ids and now < due_at:
                 self.deadline = min(self.deadline, due_at)

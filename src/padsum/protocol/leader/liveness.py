@@ -1,10 +1,11 @@
-"""Keeps the scheduler's availability table in step with the sessions."""
+"""Keeps one job's availability table in step with the sessions."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Set
 
 from padsum.protocol.leader.sessions import Sessions
-from padsum.protocol.leader.timing import Timing
+from padsum.protocol.leader.subscriptions import Subscriptions
+from padsum.protocol.leader.traffic import Traffic
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.scheduler import Scheduler
 
@@ -12,11 +13,14 @@ from padsum.scheduling.scheduler import Scheduler
 class Liveness:
     """Only hospitals that are marked as changed are looked at, so a poll costs nothing for the others."""
 
-    def __init__(self, sessions: Sessions, timing: Timing, scheduler: Scheduler) -> None:
+    def __init__(
+        self, sessions: Sessions, subscriptions: Subscriptions, traffic: Traffic, scheduler: Scheduler
+    ) -> None:
         # The hospitals that can hold pads.
         self.live_ids: set[int] = set()
         self._sessions = sessions
-        self._timing = timing
+        self._subscriptions = subscriptions
+        self._traffic = traffic
         self._scheduler = scheduler
         self._availability = scheduler.availability
         self._changed_ids: set[int] = set()
@@ -63,14 +67,16 @@ class Liveness:
         session = self._sessions.get_session(hospital_id)
         if self._sessions.abstentions.get(hospital_id) == "left" or hospital_id in self._sessions.policy_shortfalls:
             return HospitalState.REMOVED
-        if session is None or hospital_id in self._timing.silent_since:
+        if session is None or hospital_id in self._traffic.silent_since:
             return HospitalState.ABSENT
-        status = session.status
-        if status is None or hospital_id in self._overdue_ids or not self._sessions.is_up_to_date(session, status):
+        subscription = self._subscriptions.by_hospital.get(hospital_id)
+        if subscription is None or (status := subscription.status) is None:
             return HospitalState.BUSY
-        is_claimed = status.plan_round_id < session.contributor_round_id
+        if hospital_id in self._overdue_ids or not self._subscriptions.is_up_to_date(subscription, status):
+            return HospitalState.BUSY
+        is_claimed = status.plan_round_id < subscription.contributor_round_id
         if status.is_ready and status.task_id == task_id and not is_claimed:
             # Its answers as a holder would queue behind the rest of its last upload.
-            is_uploading = session.upload_request is not None and hospital_id in self._timing.transferring_ids
+            is_uploading = subscription.upload_request is not None and hospital_id in self._traffic.transferring_ids
             return HospitalState.BUSY if is_uploading else HospitalState.READY
         return HospitalState.ABSTAINING if status.abstention or status.problem else HospitalState.TRAINING

@@ -8,8 +8,9 @@ from padsum.protocol.log import LogState
 class LostKey:
     """`state` is the log at the start of the term."""
 
-    def __init__(self, state: LogState) -> None:
-        logged_round_id = max(state.version.round_id, state.abandoned_round_id, *state.active_round_ids)
+    def __init__(self, state: LogState, job_id: str) -> None:
+        job = state.get_job(job_id)
+        logged_round_id = max(job.version.round_id, job.abandoned_round_id, *job.active_round_ids)
         self._unlogged_ids = range(logged_round_id + 1, state.next_round_id)
         self._reported_ids: set[int] = set()
         self._size_bytes = 0

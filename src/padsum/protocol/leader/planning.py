@@ -1,7 +1,6 @@
 """Turns the hospitals' reports and the scheduler's decision into the plan of the next round."""
 
 import math
-from bisect import bisect_right
 from collections.abc import Set
 from functools import partial
 
@@ -17,10 +16,8 @@ from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.suspects import Draw
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
-from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_size
-from padsum.protocol.stock_reports import decode_stock_report
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
@@ -56,16 +53,6 @@ class RoundPlanner:
         self._scheduler = scheduler
         self._health = health
         self._timing = timing
-
-    def observe_stock(self, hospital_id: int, report: StockReport, now: float) -> None:
-        sessions = self._sessions
-        if report.roster_version != sessions.roster.version:
-            return
-        peer_ids = sessions.member_ids[bisect_right(sessions.member_ids, hospital_id) :] if report.stock_bytes else []
-        stock = decode_stock_report(report, len(peer_ids))
-        max_age_s = sessions.report_interval_s + sessions.max_silence_s
-        self._scheduler.observe_stock(hospital_id, peer_ids, stock, now, report.drawn_round_id, max_age_s=max_age_s)
-        sessions.record_expired_key(hospital_id, report.expired_bytes)
 
     def observe_weight(self, hospital_id: int, weight: float) -> None:
         if is_weight_low(weight):

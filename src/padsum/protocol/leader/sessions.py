@@ -1,9 +1,7 @@
-"""The hospitals that follow this leader, and what they last reported."""
+"""The hospitals that follow this leader, and what they have reported for all jobs."""
 
 import math
-import statistics
-from collections import deque
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -18,12 +16,11 @@ from padsum.protocol.messages import (
     Abstention,
     Heartbeat,
     Hello,
-    Status,
 )
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.network import Floats
-from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
+from padsum.scheduling.settings import RoundSettings
 
 # The leader's budget for heartbeats, and again for stock reports.
 MAX_MESSAGES_PER_S = 400
@@ -42,29 +39,15 @@ class KeyLifetimes(NamedTuple):
     shortest_s: float
 
 
-@dataclass(frozen=True)
-class UploadRequest:
-    round_id: int
-    value_count: int
-    sent_at: float
-
-
 @dataclass
 class Session:
-    """`model_digest`, `roster_version` and `round_ids` are what the hospital has once it has read all messages."""
+    """`roster_version` and `round_ids` are what the hospital has once it has read all messages."""
 
     hello: Hello
     heard_at: float
-    model_digest: bytes
     roster_version: int
     round_ids: set[int]
     is_accepted: bool = False
-    status: Status | None = None
-    # The last plan that asked for an update, and that request until the upload arrives.
-    contributor_round_id: int = 0
-    upload_request: UploadRequest | None = None
-    # The last round that ended while its response was outstanding.
-    overdue_round_id: int = 0
     has_duplicate_until: float = -math.inf
 
     def has_duplicate(self, now: float) -> bool:
@@ -88,7 +71,6 @@ class Sessions:
         self._pending_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
         self._key_lifetimes: KeyLifetimes | None = None
-        self._ended_round_ids = deque([0] * (MAX_ACTIVE_ROUND_COUNT + 1), maxlen=MAX_ACTIVE_ROUND_COUNT + 1)
         self.set_roster(state)
 
     def __contains__(self, hospital_id: object) -> bool:
@@ -124,7 +106,7 @@ class Sessions:
             raise ProtocolError(f"another copy of hospital_id={hospital_id} is connected")
 
     def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
-        self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version, {*hello.round_ids})
+        self._sessions[hospital_id] = Session(hello, now, hello.roster_version, {*hello.round_ids})
         self._pending_hellos[hospital_id] = hello
         if hello.policy is not None and self._policy.find_shortfall(hello.policy):
             self.stricter_policies[hospital_id] = hello.policy
@@ -172,24 +154,9 @@ class Sessions:
             self._key_lifetimes = KeyLifetimes(by_hospital_s, quorum_s, shortest_s)
         return self._key_lifetimes
 
-    def get_training_duration(self, hospital_ids: Iterable[int]) -> float:
-        statuses = (self._sessions[hospital_id].status for hospital_id in hospital_ids)
-        return statistics.median(0.0 if status is None else status.training_s for status in statuses)
-
-    def record_plan(self, plan: RoundPlan, now: float) -> None:
-        request = UploadRequest(plan.round_id, plan.task.length, now)
+    def record_plan(self, plan: RoundPlan) -> None:
         for hospital_id in plan.layout.member_ids:
             self._sessions[hospital_id].round_ids.add(plan.round_id)
-        for hospital_id in plan.layout.contributor_ids:
-            session = self._sessions[hospital_id]
-            session.contributor_round_id, session.upload_request = plan.round_id, request
-
-    def pop_upload_request(self, hospital_id: int, round_id: int) -> UploadRequest | None:
-        session = self._sessions[hospital_id]
-        if (request := session.upload_request) is None or request.round_id != round_id:
-            return None
-        session.upload_request = None
-        return request
 
     def has_plan(self, hospital_id: int, plan: RoundPlan) -> bool:
         """Return whether the hospital is connected, has received `plan`, and has not restarted since."""
@@ -199,31 +166,12 @@ class Sessions:
     def select_planned_ids(self, plan: RoundPlan) -> list[int]:
         return [hospital_id for hospital_id in sorted(plan.layout.member_ids) if self.has_plan(hospital_id, plan)]
 
-    def is_up_to_date(self, session: Session, status: Status) -> bool:
-        """A hospital must have seen the end of a round that it left unanswered, and of all but the latest rounds."""
-        return self._ended_round_ids[0] <= status.ended_round_id >= session.overdue_round_id
-
-    def select_lagging_ids(self, hospital_ids: Iterable[int], round_id: int) -> set[int]:
-        """Return those of `hospital_ids` that are connected and have not reported the end of `round_id`."""
-        return {
-            hospital_id
-            for hospital_id in hospital_ids
-            if (session := self._sessions.get(hospital_id)) is not None
-            and (session.status is None or session.status.ended_round_id < round_id)
-        }
-
-    def record_round_end(self, round_id: int, model_digest: bytes, overdue_ids: Container[int]) -> None:
-        """Call this when the round's outcome is sent to all accepted hospitals."""
-        self._ended_round_ids.append(round_id)
-        for hospital_id, session in self._sessions.items():
+    def record_round_end(self, round_id: int) -> None:
+        for session in self._sessions.values():
             session.round_ids.discard(round_id)
-            if session.is_accepted:
-                session.model_digest = model_digest
-            if hospital_id in overdue_ids:
-                session.overdue_round_id = round_id
 
     def record_acceptance(self, hospital_id: int) -> Hello | None:
         """Return the Hello that the SessionAccepted answers, or None if it follows a job or roster change."""
         session = self._sessions[hospital_id]
-        session.is_accepted, session.status = True, None
+        session.is_accepted, session.roster_version = True, self.roster.version
         return self._pending_hellos.pop(hospital_id, None)

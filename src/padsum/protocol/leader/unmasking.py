@@ -71,13 +71,13 @@ class ClosedRound:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
         timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
         previous_ids, self._awaited_ids = self._awaited_ids, unanswered_ids & self._connected_ids
-        if self._awaited_ids != previous_ids or not timing.transferring_ids.isdisjoint(self._awaited_ids):
+        if self._awaited_ids != previous_ids or not timing.traffic.transferring_ids.isdisjoint(self._awaited_ids):
             self._progressed_at = now
         if self.decoder.has_most_responses:
             self.limit_idle_timeout(OVERDUE_FACTOR * (now - self._closed_at))
-        is_possible = self.decoder.can_finish(self._connected_ids - timing.silent_ids)
+        is_possible = self.decoder.can_finish(self._connected_ids - timing.traffic.silent_ids)
         # As in the open phase, a silent holder has been unreachable since its last byte.
-        silent_since = [timing.silent_since[key] for key in self._awaited_ids & timing.silent_ids]
+        silent_since = [timing.traffic.silent_since[key] for key in self._awaited_ids & timing.traffic.silent_ids]
         has_connections = self.decoder.can_finish(self._connected_ids)
         failed_at = max(silent_since, default=now) if has_connections else now
         self._too_few_since = math.inf if is_possible else min(self._too_few_since, failed_at)
