@@ -1,4 +1,4 @@
-# A leader's hung disk and a dead follower pause the rounds (open)
+# A leader's hung disk and a dead follower paused the rounds
 
 **Found by** an independent test of the replication, by a model. With five coordinators and `rounds.interval_s = 4`, a follower was killed
 as the leader's fsync began to hang. No round was saved for 23 s, against 4.1 s without the kill. An interval of 0.1 s did not show it.
@@ -6,6 +6,7 @@ as the leader's fsync began to hang. No round was saved for 23 s, against 4.1 s 
 **Cause**, from reading the code. `_get_commit_limit` lets the follower's exclusion wait for the leader's own disk. That blocks the next round
 and the handover until the write times out after 20 s.
 
-**Why it is open.** No fix has been tried. The voters follow from the control entries on the leader's disk, so a wrong change of this rule could lose a saved round.
+**Fix.** A leader resigns if its own disk blocks, for one failure timeout, a commit that a majority has stored. That replaces the special case that
+ended a handover's drain. The commit rule is unchanged: the voters follow from the control entries on the leader's disk, so relaxing it could lose a saved round.
 
-**Test.** `test_rounds_continue_on_three_of_five_coordinators_if_the_leaders_disk_hangs` in `tests/simulation/test_hung_replicas.py`, expected to fail.
+**Test.** `test_rounds_continue_on_three_of_five_coordinators_if_the_leaders_disk_hangs` in `tests/simulation/test_hung_replicas.py`.

@@ -58,3 +58,25 @@ Five fail, of 6000 to 6159 with `--recovery` and 100 to 149 with `--small`. No l
 | 6045 | 61% of the rate | The baseline includes a burst of four overlapping rounds in 1.2 s. Otherwise rounds are about 1.5 s apart, before the faults and after |
 | 6105, 6129 | 68% and just under 70% | A burst of overlapping rounds at the window's edge. The next window has 97% and 131%, and ten windows average 94% and 101%. In 6105, three rounds are open when the window ends |
 | 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also [lacked a pad](../bugs/small-pads-overdrew-buffers.md). Since that fix, this seed hangs a follower's disk instead, as an independent check by a model noticed. The test now selects the leader: 1 of 22 seeds resumes at 69%, and is an expected failure |
+
+## One `padsum recover`, whatever the clocks?
+
+After seed 6122, the property's operator repeated the recovery whenever the status advised it. That hid any recovery that accepts too little, so the
+repetition is removed again. The system cannot meet this for every seed, because `--recovery` draws each reading of a wall clock at random. Two histories
+of the coordinators X, Y and Z start from one log that excludes Z, and the hospitals end with old disks:
+
+| | First | Then |
+|---|---|---|
+| A | X and Y restart, and save round r | Y gets its earlier disk. The operator recovers on Y and Z |
+| B | The operator recovers on Y and Z | Y gets its earlier disk. X and Y restart, and save round r. Y gets its recovered disk back |
+
+All then restart. The disks differ only in their times, which say nothing under such clocks. One recovery suffices in A only if X drops r. In B, that
+drops a saved round without a later recovery, which the documents rule out. So the replicas wait in both.
+
+| Option | Verdict |
+|---|---|
+| Ignore the times | Loses r in B. The exhaustive search finds that planted bug, `any_recovery_accepts_later_losses` |
+| Ignore them while a majority of the processes has run since the recovery | Not built. It would help until the next restart, but not after an interrupted recovery, and adds a second rule for dropping saved rounds |
+| Correct clocks in `--recovery` | A lighter workload, so it was not done |
+
+A fresh seed can therefore fail with the status "that the other lacks". `test_wrong_clocks.py` shows the limit: a second recovery is needed if the lost rounds are dated after the first, and not otherwise.
