@@ -1,6 +1,7 @@
 """The comparison of replicas."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -118,6 +119,22 @@ async def test_route_fault_hides_no_other_fault_from_a_rolling_restart(fields, e
     assert next(iter(faults)) == "route"
     with pytest.raises(ReplicationError, match=f"coordinator-2: .*{expected_text}"):
         await restart_coordinators(client, print, timeout_s=0)
+
+
+@pytest.mark.parametrize(("undialable_ids", "expected_ids"), [((), [1, 2, 0]), ((2,), [1, 0, 2])])
+async def test_rolling_restart_reloads_outdated_addresses_first(monkeypatch, undialable_ids, expected_ids):
+    replication = create_status().replication
+    *others, moved = replication.replicas
+    replicas = (*(replace(item, undialable_ids=undialable_ids) for item in others), moved)
+    statuses = {key: replace(replication, coordinator_id=key, leader_id=0, replicas=replicas) for key in range(3)}
+    client = mock.Mock(coordinators=range(3), get_replica_statuses=mock.AsyncMock(return_value=statuses))
+    restart = mock.AsyncMock(return_value=statuses)
+    monkeypatch.setattr("padsum.operations.maintenance._restart_coordinator", restart)
+    monkeypatch.setattr("padsum.operations.maintenance.hand_over_leadership", mock.AsyncMock())
+
+    await restart_coordinators(client, print)
+
+    assert [call.args[1] for call in restart.await_args_list] == expected_ids
 
 
 def measure_lag(ticks):

@@ -110,13 +110,11 @@ async def _wait_for_failover(client: OperatorClient, former: ReplicationStatus, 
 async def restart_coordinators(
     client: OperatorClient, report_progress: Callable[[str], None], timeout_s: float = LEADER_TIMEOUT_S
 ) -> None:
-    """Restart one coordinator at a time, the leader last, once all are healthy, which may take `timeout_s`."""
+    """Restart one coordinator at a time, once all are healthy, which may take `timeout_s`."""
     remaining_ids = set(client.coordinators)
     statuses = await _wait_until(client, partial(_find_unhealthy, client), timeout_s)
     while remaining_ids:
-        replica_id = min(
-            remaining_ids, key=lambda replica_id: (statuses[replica_id].leader_id == replica_id, replica_id)
-        )
+        replica_id = min(map(statuses.__getitem__, remaining_ids), key=_get_restart_order).coordinator_id
         if statuses[replica_id].leader_id == replica_id and describe_problem(statuses) is None:
             # A stopping leader waits only a minute for its rounds. If this fails, it tries again by itself.
             with contextlib.suppress(PadsumError):
@@ -125,6 +123,11 @@ async def restart_coordinators(
         statuses = await _restart_coordinator(client, replica_id, statuses[replica_id].own_replica.incarnation)
         remaining_ids.remove(replica_id)
         report_progress(f"coordinator-{replica_id} has restarted and caught up")
+
+
+def _get_restart_order(status: ReplicationStatus) -> tuple[bool, bool, int]:
+    """The leader is last, unless it cannot dial a peer: outdated addresses are reloaded first."""
+    return not status.own_replica.undialable_ids, status.leader_id == status.coordinator_id, status.coordinator_id
 
 
 async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnation: str) -> ReplicaStatuses:
