@@ -327,4 +327,4 @@ def test_wait_for_absent_hospitals_does_not_grow_while_others_drop_out():
             participant_ids = tuple(set(layout.contributor_ids) - dropout_ids)
             scheduler.finish_round(round_id, RoundResult(True, participant_ids, tuple(dropout_ids)), now)
             opened_times.append(now)
-    assert np.diff(opened_times).max() <= 4
+    assert np.diff(opened_times).max() <= 3.1
