@@ -6,6 +6,8 @@ from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.errors import PadsumError
 from padsum.events import RoundOpenCommitted
 from padsum.masking.id_sets import pack_ids
+from padsum.protocol import log
+from padsum.protocol.hospital.effects import DrawPads
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Response, Upload
@@ -169,3 +171,32 @@ def test_no_round_is_planned_on_updates_that_expire_with_the_next_version(monkey
     script.run_until(lambda: len(script.get_bodies(RoundSaved)) >= 8)
 
     assert not script.get_bodies(RoundAbandoned)
+
+
+class FailedServerScript(Script):
+    """A key server with the links of hospital 0 fails, and the hospitals learn of that from their next draw."""
+
+    is_down = False
+    failed_ids = frozenset()
+
+    def _deliver_pads(self, hospital_id, request, key_ids):
+        if self.is_down and isinstance(request, DrawPads):
+            self.failed_ids |= {hospital_id}
+            key_ids = {key: key_id for key, key_id in key_ids.items() if 0 not in (hospital_id, key)}
+        super()._deliver_pads(hospital_id, request, key_ids)
+
+    def read_stock(self, hospital_id, peer_ids):
+        stock = super().read_stock(hospital_id, peer_ids)
+        return stock._replace(failed_peer_ids=(0,)) if hospital_id in self.failed_ids - {0} else stock
+
+
+def test_failed_key_server_costs_one_round_and_then_only_its_links():
+    script = FailedServerScript()
+    script.run_until(lambda: script.state.saved_round_count)
+    script.is_down = True
+    script.run_until(lambda: script.state.saved_round_count == 10, timeout_s=10)
+    [lost_id] = script.get_bodies(log.RoundAbandoned)
+    later_lists = {body.participant_ids.ids for key, body in script.get_bodies(log.RoundSaved).items() if key > lost_id}
+    assert later_lists == {tuple(range(1, script.hospital_count))}
+    assert not [key for key in script.updates if key[0] == lost_id] and not script.leader.health.hospital_penalties
+    script.check_saved_sums()

@@ -343,6 +343,8 @@ class Hospital:
             plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof, assignment.skipped_ids
         )
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
+        if is_contributor := identity.hospital_id in plan.layout.contributor_ids:
+            round_.check_skips(assignment.skipped_ids)
         self._replay_window.accept_id(plan.round_id)
         # A job opens a round only after the uploads of its previous one.
         self._stock.record_draws(job.round_ids)
@@ -362,7 +364,7 @@ class Hospital:
             prime=round_.prime,
         )
         self._effects.append(RecordEvent(event))
-        if identity.hospital_id in layout.contributor_ids:
+        if is_contributor:
             try:
                 self._effects.append(self._claim_update(job, self._rounds[plan.round_id], assignment.skipped_ids))
             except PadsumError as error:

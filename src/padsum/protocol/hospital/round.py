@@ -116,14 +116,19 @@ class HospitalRound:
     def is_drawing(self) -> bool:
         return self._unmasked is not None
 
+    def check_skips(self, skipped_ids: tuple[int, ...]) -> tuple[int, ...]:
+        """Return the peers that need a pad. Raise PadsumError if the scheme cannot do without `skipped_ids`."""
+        peer_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        # In a graph, all edges of a hospital may be drawn by its peers.
+        if skipped_ids and not peer_ids:
+            raise ProtocolError("the plan skips every link")
+        return peer_ids
+
     def request_pads(self, vector: IntegerVector, skipped_ids: tuple[int, ...]) -> DrawPads:
         """Fix the upload's content before any pad exists, so that a copy of this process cannot mask other values."""
         if vector.shape != (self.plan.task.length,) or compute_magnitude(vector) > self.plan.task.bound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
-        plan, peer_ids = self.plan, self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
-        # In a graph, all edges of a hospital may be drawn by its peers.
-        if skipped_ids and not peer_ids:
-            raise ProtocolError("the plan skips every link")
+        plan, peer_ids = self.plan, self.check_skips(skipped_ids)
         self._unmasked = _UploadContent(vector, skipped_ids, peer_ids)
         return DrawPads(self.round_id, peer_ids, self._pad_bytes, plan.timeout_s, self._clock(), plan.plan_hash)
 

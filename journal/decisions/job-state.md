@@ -1,0 +1,31 @@
+# State per job, and round IDs without high-water marks
+
+**Problem.** The log, the leader and the hospital each mixed one job's state with the session's. Four marks also assumed that round IDs are used in order.
+With two jobs, round 10 of one may arrive, draw and end after round 11 of the other.
+
+| Mark | What it would do with two jobs | Now |
+|---|---|---|
+| The highest accepted plan | Refuse the slower job's plan | A replay window of 60,000 IDs per process |
+| The last ended round | Destroy the other job's pads | Each job ends and displaces only its own rounds |
+| The last drawn round of a stock report | Release a reservation whose key is still in the pool | A report names the rounds drawn since the last one |
+| Three IDs beyond the last logged one | Allow three open rounds in all | Explicit blocks |
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| IDs | Unique in the federation | Per job: key servers, aggregators, checksums and audit logs would all need the job |
+| Owner of the window | The process, like the boot nonce | A mark per job: it vanishes with the job, and a leader that brings the job back could replay a plan. A set of all IDs: unbounded |
+| Block size | 32, renewed at half, so no round waits. One more commit per 64 | 1,000: users see IDs, which would jump that far at each change of leader. Extending the block in `RoundClosed`: no commit, but a job without closed rounds would use up the others' IDs |
+| Drawn rounds | Only the new ones in each report. A new session stands for all ended rounds, so a read that began before it is dropped | The last N in every report: N would grow with the jobs |
+| A new job | A new `JobCoordinator` and `JobParticipant`. The scheduler inherits the hospitals' failure record, as from an earlier leader | Resetting fields one by one, which had missed the interval and the running computation: both delayed the next job |
+| A hospital's job ID | That of the verified model | A field of `SessionAccepted`, which could contradict the model |
+| Old entries, which name no job | They fold under the empty ID, and the entry that stops the job after the upgrade names it | Deriving the ID from `task_id`: `JobChanged` has none |
+
+Old entries skip the check against the reservation. Their release has made it, and 0.1.0 could abandon an opened round after a recovery had skipped its ID.
+
+## What still assumes one job
+
+- `LogState.job`, `Leader.job` and `Hospital.job` mark every place that needs routing. Session messages and plans name no job; log entries do.
+- A new job replaces its predecessor, and continues its version numbers. A hospital's first version of a job must follow all that it has stored.
+- The search for hospitals that spoil sums, the stock's lifetime threshold, the fence and `padsum verify`'s order of versions are shared.
