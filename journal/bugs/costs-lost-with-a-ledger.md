@@ -1,5 +1,7 @@
 # Costs that only a hospital's own ledger had
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found by** an independent test of the budget fixes, by a model. Each case needs a lost ledger and one more event.
 
 | Other event | Result | Cause |

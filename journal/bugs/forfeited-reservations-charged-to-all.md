@@ -1,5 +1,7 @@
 # One site's crashes spent every hospital's budget
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found by** an independent test of the budget fixes, by a model. In a job that began after a recovery, one site crashed ten times without an upload. `padsum job pause` then raised everybody's epsilon from 3.51 to 6.07.
 
 **Cause.** A crash forfeits a reservation, and the site reports that as cost. The leader ignored reports on the current job once a round was saved after the recovery, but job commands did not.

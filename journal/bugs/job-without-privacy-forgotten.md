@@ -1,5 +1,7 @@
 # An upgrade or a lost ledger hid a job without privacy
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found by** an independent test of the clients, by a model. The site showed "lifetime epsilon 0.00", although its job list still had that job.
 
 **Cause.** [The ledger named such a job](lifetime-epsilon-without-privacy.md) only when an update was computed, and releases up to 0.3.0 never did.

@@ -1,5 +1,7 @@
 # No job could start once every model of the last one was lost
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found** twice by independent tests of restores, by models.
 
 **Symptom.** After `restore --allow-incomplete-model` of a backup without a usable checkpoint of its last job, `recover`, `job stop` and `job start` all refused.

@@ -1,5 +1,7 @@
 # A recovery hid spent budget and reused job numbers
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found by** a model that read the documents for admitted weaknesses. After `padsum recover`, the status and the report omitted the lost rounds, and the next job took a lost job's number.
 
 **Cause.** Both came from the log alone.

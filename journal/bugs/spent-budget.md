@@ -1,5 +1,7 @@
 # Ledgers that missed uploads
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 **Found by** independent tests by models, of the admitted weaknesses, of untried leads and of recorded histories. With honest coordinators:
 
 - A paused hospital whose standby copy had run a job joined the next one, and reached epsilon 11.6 of a lifetime limit of 9.5.

@@ -1,5 +1,7 @@
 # Who decides what a round costs
 
+Since 0.5.0, [the log holds the costs, and a recovery ends the job](../decisions/privacy-costs.md).
+
 ## Problem
 
 The model, which coordinators write, set each round's noise, and hospitals only enforced the total.

@@ -9,6 +9,7 @@ from padsum.cli.maintenance import recover_log
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum
+from tests.support.costs import continue_job
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until
 
 COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
@@ -119,7 +120,7 @@ def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
 
     # This operator's roster is as old as the backup's, so only the hospitals can supply the latest one.
     run_padsum("recover", tmp_path / "operator", "--yes")
-    run_padsum("job", "resume", cluster.directory)
+    continue_job(run_padsum("job", "resume", cluster.directory, expected_exit_code=1).stderr, tmp_path)
 
     status = cluster.wait_for_rounds(2)
     assert status.version_round_id > lost_round_id

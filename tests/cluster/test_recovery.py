@@ -168,6 +168,10 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
 
         wait_until(is_ledger_restored, "hospital-0 is charged for the discarded job")
         run_padsum("backup", directory, tmp_path / "backup-without-a-model")
+        cluster.nodes["coordinator-2"].kill()
+        shutil.rmtree(directory / "coordinator-2/data")
+        run_padsum("restore", directory / "coordinator-2", tmp_path / "backup-without-a-model")
+        cluster.start(["coordinator-2"])
         start_job(cluster, "next")
         assert list_jobs(directory) == [(1, None), (2, "next")]
         run_padsum("backup", directory, backup_directory)
