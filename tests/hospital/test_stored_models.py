@@ -12,7 +12,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
-from padsum.hospital.model_store import list_model_paths, read_model
+from padsum.hospital.model_store import list_model_paths, read_model, write_model
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model, sign_update
@@ -33,6 +33,7 @@ from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
 from tests.support.learning import advance_model, build_job
 from tests.support.operators import AUTHORITY, create_operator_signer
+from tests.support.read_errors import fail_reads
 from tests.support.sites import iterate_bit_flips
 from tests.support.waiting import wait_until_async
 
@@ -210,8 +211,23 @@ async def test_recovery_to_an_earlier_version_keeps_the_finished_model(config):
     expected_models = {"job1.replaced": finished.serialize(), "job1": first.serialize()}
     assert await store_versions(config, first) == expected_models
     # A second recovery gives up fewer rounds.
+    expected_models |= {"job1.1.replaced": finished.serialize(), "job1.replaced": second.serialize()}
     assert await store_versions(config, finished, second, first) == expected_models
     assert (await read_progress(config)).round_count == (await read_progress(config, 1)).round_count == 0
+
+
+def test_model_that_is_unreadable_or_undecodable_is_not_overwritten(tmp_path):
+    first, second, *_ = create_versions(create_job(1))
+    write_model(tmp_path, first)
+    [path] = list_model_paths(tmp_path).values()
+    with fail_reads("*.model"), pytest.raises(OSError, match="Input/output error"):
+        write_model(tmp_path, second)
+    assert read_model(path) == first.serialize()
+    path.write_bytes(damaged_data := path.read_bytes()[:-1])
+
+    write_model(tmp_path, second)
+
+    assert (read_model(path), path.with_suffix(".replaced").read_bytes()) == (second.serialize(), damaged_data)
 
 
 async def test_site_that_was_absent_during_a_recovery_keeps_its_finished_model(config):

@@ -1,11 +1,13 @@
 """The latest model version of each job that a hospital has seen, as `models/NUMBER-ARRIVAL_TIME-JOB_ID.model`.
 
-A file is the SHA-256 of the serialized model, followed by that model, which has its own format version. Of the
-versions that a recovery has given up, the one with most rounds stays as `NUMBER-ARRIVAL_TIME-JOB_ID.replaced`.
+A file is the SHA-256 of the serialized model, followed by that model, which has its own format version. Every version
+that a recovery has given up stays: the latest one as `NUMBER-ARRIVAL_TIME-JOB_ID.replaced`, and those of earlier
+recoveries with `.1.replaced`, `.2.replaced` and so on. An undecodable file is kept in the same way.
 """
 
 import contextlib
 import hashlib
+import itertools
 import re
 import time
 from pathlib import Path
@@ -13,7 +15,7 @@ from pathlib import Path
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
-from padsum.storage import create_directory, remove_temporary_files, write_durably
+from padsum.storage import create_directory, list_directory, read_if_exists, remove_temporary_files, write_durably
 
 MODEL_DIRECTORY_NAME = "models"
 _FILE_NAME_PATTERN = re.compile(r"([0-9]+)-[0-9]+-([0-9a-f]+)\.model")
@@ -22,7 +24,7 @@ _FILE_NAME_PATTERN = re.compile(r"([0-9]+)-[0-9]+-([0-9a-f]+)\.model")
 def list_model_paths(data_directory: Path) -> dict[str, Path]:
     """Return the paths by job ID, the earliest job first."""
     directory = data_directory / MODEL_DIRECTORY_NAME
-    matches = filter(None, (_FILE_NAME_PATTERN.fullmatch(path.name) for path in directory.glob("*")))
+    matches = filter(None, (_FILE_NAME_PATTERN.fullmatch(path.name) for path in list_directory(directory)))
     return {match[2]: directory / match[0] for match in sorted(matches, key=lambda match: int(match[1]))}
 
 
@@ -36,6 +38,13 @@ def get_arrival_time(model_path: Path) -> float:
 
 def get_replaced_path(model_path: Path) -> Path:
     return model_path.with_suffix(".replaced")
+
+
+def list_replaced_paths(model_path: Path) -> list[Path]:
+    """Return the versions of that job that recoveries have given up, the latest recovery's first."""
+    numbered_paths = list_directory(model_path.parent, f"{model_path.stem}.[0-9]*.replaced")
+    numbered_paths.sort(key=lambda path: (len(path.name), path.name), reverse=True)
+    return list_directory(model_path.parent, get_replaced_path(model_path).name) + numbered_paths
 
 
 def read_model(model_path: Path) -> bytes:
@@ -55,13 +64,15 @@ def read_progress(model_path: Path) -> JobProgress | None:
 
 def _keep_replaced_version(model_path: Path, successor: JobProgress) -> None:
     """Copy the stored version if `successor` cannot descend from it. The coordinators may have lost it."""
-    if (stored := read_progress(model_path)) is None:
-        return
-    is_other_result = stored.is_finished and stored.last_round_id != successor.last_round_id
-    if successor.round_count < stored.round_count + is_other_result:
-        kept = read_progress(replaced_path := get_replaced_path(model_path))
-        if kept is None or kept.round_count < stored.round_count:
-            write_durably(replaced_path, model_path.read_bytes())
+    if (stored := read_progress(model_path)) is not None:
+        is_other_result = stored.is_finished and stored.last_round_id != successor.last_round_id
+        if successor.round_count >= stored.round_count + is_other_result:
+            return
+    data, kept_data = model_path.read_bytes(), read_if_exists(replaced_path := get_replaced_path(model_path))
+    if kept_data is not None and kept_data != data:
+        numbered_paths = (model_path.with_suffix(f".{number}.replaced") for number in itertools.count(1))
+        write_durably(next(path for path in numbered_paths if read_if_exists(path) in (None, kept_data)), kept_data)
+    write_durably(replaced_path, data)
 
 
 def write_model(data_directory: Path, model: GlobalModel) -> None:
@@ -71,5 +82,6 @@ def write_model(data_directory: Path, model: GlobalModel) -> None:
     paths, job_id = list_model_paths(data_directory), model.progress.job_id
     next_number = max(map(_get_arrival_number, paths.values()), default=0) + 1
     path = paths.get(job_id, directory / f"{next_number}-{time.time():.0f}-{job_id}.model")
-    _keep_replaced_version(path, model.progress)
+    if job_id in paths:
+        _keep_replaced_version(path, model.progress)
     write_durably(path, model.digest + model.serialize())

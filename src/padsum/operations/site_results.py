@@ -9,7 +9,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import read_consent
 from padsum.coordinator.requests import JobInfo, ListedStatus, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
-from padsum.hospital.model_store import get_arrival_time, get_replaced_path, list_model_paths, read_model
+from padsum.hospital.model_store import get_arrival_time, list_model_paths, list_replaced_paths, read_model
 from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
@@ -34,8 +34,8 @@ def _number_jobs(paths: list[Path]) -> dict[int, Path]:
             numbered_paths.append((number, path))
         else:
             numbered_paths.append((-handle, path))
-        if (replaced_path := get_replaced_path(path)).exists():
-            numbered_paths.append((-handle - len(paths), replaced_path))
+        for age, replaced_path in enumerate(list_replaced_paths(path), 1):
+            numbered_paths.append((-handle - age * len(paths), replaced_path))
     return dict(reversed(numbered_paths))
 
 
@@ -71,7 +71,7 @@ class SiteResults:
             except (PadsumError, OSError) as error:
                 logger.warning("a job is left out: %s", error)
                 continue
-            suffix = path.suffix if path == get_replaced_path(path) else ""
+            suffix = "".join(path.suffixes) if path.suffix == ".replaced" else ""
             info = JobInfo(
                 number,
                 get_arrival_time(path),
