@@ -22,12 +22,13 @@ def back_up_log(
 
     from padsum.config.nodes import MAX_RETENTION_DAYS, load_operator_config
     from padsum.errors import check_range
-    from padsum.operations.backup import apply_retention, create_backup, get_default_retention
+    from padsum.operations.backup import apply_retention, create_backup, get_default_retention, require_complete_backup
 
     check_range("--retention-days", retention_days or 0, 0, MAX_RETENTION_DAYS)
     config = load_operator_config(directory)
     manifest = asyncio.run(create_backup(config, output_directory))
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
+    require_complete_backup(manifest)
     cause = "pruned or lost" if manifest.lost_file_count else "pruned"
     if manifest.missing_round_count:
         print(

@@ -10,7 +10,7 @@ import msgspec
 from padsum.config.toml import Table, convert_table, read_table
 from padsum.errors import ConfigError, check_format_version
 from padsum.legacy.decisions import upgrade_decisions
-from padsum.storage import decode_with_checksum
+from padsum.storage import decode_with_checksum, path_exists
 from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
 
 SETTINGS_FILE_NAME = "site.toml"
@@ -112,7 +112,7 @@ def read_consent(bundle_directory: Path) -> Consent:
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
     """A missing `require_approval` has the value of its checksummed copy, so only an explicit value turns it off."""
     table = {}
-    if (path := bundle_directory / SETTINGS_FILE_NAME).exists() and not (table := read_table(path)):
+    if path_exists(path := bundle_directory / SETTINGS_FILE_NAME) and not (table := read_table(path)):
         raise ConfigError(f"{path} is empty, and may have lost require_approval; restore or delete it")
     if "require_approval" not in table:
         with suppress(VanishedDecisionsError):  # `read_consent` reports it.

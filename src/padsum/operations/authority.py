@@ -40,6 +40,7 @@ from padsum.operations.transaction import Transaction, complete_transaction, ope
 from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflict, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
+from padsum.storage import list_directory, path_exists
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
 ADDED_DIRECTORY_NAME = "hospitals"
@@ -110,7 +111,7 @@ class Authority:
     def read_issued(self, tls_directory_name: str, node_name: str) -> list[x509.Certificate]:
         """Return the certificates issued to `node_name`, the latest first. Raise ConfigError if one is damaged."""
         path = self._get_issued_path(tls_directory_name, node_name)
-        if not path.exists():
+        if not path_exists(path):
             return []
         try:
             certificates = read_certificates(path)
@@ -155,7 +156,7 @@ class Authority:
 
     def list_issued_names(self) -> list[str]:
         """Return the name of every node and operator that has ever been certified, in natural order."""
-        names = [path.stem for path in (self.directory / TLS_DIRECTORY_NAMES[0] / "issued").glob("*.pem")]
+        names = [path.stem for path in list_directory(self.directory / TLS_DIRECTORY_NAMES[0] / "issued", "*.pem")]
         return sorted(
             {*names, *self.read_roster().keys_by_name}, key=lambda name: (name.rstrip("0123456789"), len(name), name)
         )
@@ -172,7 +173,7 @@ class Authority:
     def read_recorded_roster(self) -> SignedRoster:
         """Return the latest roster, or the one before it whose key record an earlier release has dropped."""
         latest, path = self.read_roster(), self.directory / RECORDED_ROSTER_FILE_NAME
-        if latest.key_record or not path.exists():
+        if latest.key_record or not path_exists(path):
             return latest
         recorded = read_roster(path, self.signer.public_key)
         return recorded if recorded.roster.version < latest.roster.version else latest
@@ -199,7 +200,11 @@ class Authority:
         if hospital_id < len(self.federation.hospitals):
             return self.federation.hospitals[hospital_id]
         path = self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml"
-        return convert_table(keep_site_paths(read_table(path)), HospitalSpec, path) if path.exists() else HospitalSpec()
+        return (
+            convert_table(keep_site_paths(read_table(path)), HospitalSpec, path)
+            if path_exists(path)
+            else HospitalSpec()
+        )
 
     def write_hospital_spec(self, transaction: Transaction, hospital_id: int, spec: HospitalSpec) -> None:
         """The federation file cannot take the table, because its hospital count fixes the key servers' ranges."""

@@ -24,7 +24,7 @@ from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy, create_policy
 from padsum.operations.site import pin_decisions, write_consent
 from padsum.operations.transaction import Transaction, open_transaction
-from padsum.storage import decode_with_checksum, encode_with_checksum
+from padsum.storage import decode_with_checksum, encode_with_checksum, list_directory, path_exists
 
 LIMITS_FILE_NAME = "limits.toml"
 ACCEPTED_FILE_PATTERN = "accepted-limits-*.json"
@@ -60,7 +60,7 @@ def get_limits(config: HospitalConfig) -> Limits:
 def read_accepted_limits(bundle_directory: Path) -> Limits | None:
     paths, toml_path = _list_accepted_paths(bundle_directory), bundle_directory / LIMITS_FILE_NAME
     if not paths:
-        return _convert_limits(read_table(toml_path), toml_path) if toml_path.exists() else None
+        return _convert_limits(read_table(toml_path), toml_path) if path_exists(toml_path) else None
     try:
         tables = [decode_with_checksum(path.read_bytes(), dict, msgspec.json) for path in paths]
     except msgspec.DecodeError:
@@ -80,7 +80,7 @@ def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limit
 
 
 def _list_accepted_paths(bundle_directory: Path) -> list[Path]:
-    return sorted(bundle_directory.glob(ACCEPTED_FILE_PATTERN))
+    return list_directory(bundle_directory, ACCEPTED_FILE_PATTERN)
 
 
 def _convert_limits(table: Table, path: Path) -> Limits:
@@ -146,7 +146,7 @@ def check_limits(config: HospitalConfig) -> str | None:
     A bundle without accepted limits is held to the defaults, unless a release without limits.toml has already run it.
     """
     accepted = read_accepted_limits(config.bundle_directory)
-    is_upgrade = accepted is None and (config.data_directory / STATE_FILE_NAME).exists()
+    is_upgrade = accepted is None and path_exists(config.data_directory / STATE_FILE_NAME)
     if not is_upgrade and (weaker := list_weaker_limits(config, accepted or Limits())):
         raise ConfigError(
             f"node.toml protects less than this site has accepted: {', '.join(weaker)}; "
