@@ -116,7 +116,7 @@ class RoundReplica(Replica[Entry, LogState]):
         self._signer = config.load_signer()
         self._witnessed_task_ids: dict[int, str] = {}
         self.remaining_log = LocalLogReader(self, self._store)
-        self._witnesses = Witnesses(config, self._store, self._is_unstored)
+        self._witnesses = Witnesses(config, self._store, self._reader, self._is_unstored)
         self._staleness = StalenessCheck(self._witnesses)
         self.min_client_count = config.policy.min_participants
         self.memory = SchedulerStateReplicator(self._peers)

@@ -14,6 +14,7 @@ from padsum.replication.errors import DamagedLogError, StoreReadError
 from padsum.replication.machine.ordering import is_loss_accepted
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import EntrySummary
+from padsum.replication.reading import HedgedReader
 from padsum.replication.records import LogPosition
 from padsum.replication.store import ReplicaStore
 
@@ -29,12 +30,13 @@ class Witnesses:
         self,
         config: CoordinatorConfig,
         store: ReplicaStore[Entry, LogState],
+        reader: HedgedReader[Entry, LogState],
         is_unstored: Callable[[LogPosition], bool],
     ) -> None:
         """`is_unstored` is true for the entries that this leader has committed and `store` does not have yet."""
         self._is_unstored = is_unstored
         self._config = config
-        self._store = store
+        self._store, self._reader = store, reader
         self._unchecked: dict[int, tuple[float, Entry | None]] = {}
         self._answered_at: dict[int, float] = {}
         self._unknown: dict[int, Entry] = {}
@@ -93,7 +95,7 @@ class Witnesses:
     async def collect_evidence(self, since: float, wall_time: float) -> Evidence:
         conflict, start_time = describe_conflict(await self.find_unknown_entries()), math.inf
         with contextlib.suppress(DamagedLogError):
-            for record in await self._store.read_records(1, 1):
+            for record in await (self._reader if self._store.state.index else self._store).read_records(1, 1):
                 start_time = record.entry.wall_time
         has_all_witnesses = self._list_answered_ids(since) >= self._get_roster().hospital_ids
         return Evidence(conflict, has_all_witnesses, wall_time, start_time)
@@ -114,7 +116,7 @@ class Witnesses:
     async def _has_entry(self, entry: Entry) -> bool:
         if self._is_unstored(LogPosition(entry.index, entry.entry_hash)):
             return True
-        return entry.index > 0 and await self._store.has_entry(entry.index, entry.entry_hash)
+        return entry.index > 0 and await self._reader.has_entry(entry.index, entry.entry_hash)
 
     def _get_roster(self) -> Roster:
         return (self._store.head_state.signed_roster or self._config.signed_roster).roster

@@ -55,11 +55,14 @@ class BlobFiles:
         for digest in digests:
             self.get_path(digest).unlink(missing_ok=True)
 
-    def delete_transient_blobs(self, kept_digests: Collection[bytes]) -> None:
+    def list_transient_paths(self) -> list[Path]:
+        return list_directory(self._transient_directory)
+
+    def delete_transient_blobs(self, paths: Collection[Path], kept_digests: Collection[bytes]) -> None:
         kept_names = {digest.hex() for digest in kept_digests}
-        for path in list_directory(self._transient_directory):
+        for path in paths:
             if path.name not in kept_names:
-                path.unlink()
+                path.unlink(missing_ok=True)
 
     def list_directories(self) -> list[Path]:
         return list_directory(self._kept_directory, "??")

@@ -29,6 +29,7 @@ from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import FetchSegment, Heartbeat, Lineage, LocalState, ReplicaHealthReport, ReplicaStatus
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
+from padsum.replication.reading import HedgedReader
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, StateT
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
@@ -65,6 +66,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             directory, log_format, observer, self._write_timer.disk
         )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
+        self._reader = HedgedReader(self._store, self._peers)
         self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
@@ -113,6 +115,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             is_gaining_clients=self._faults.is_gaining_clients,
             lag_entry_count=self._lag_meter.entry_count,
             lag_s=self._lag_meter.lag_s,
+            pending_read_s=self._store.pending_read_s,
         )
 
     def _advance_machine(self) -> None:
@@ -250,7 +253,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             if store.damaged_segments and self._is_log_given_up(operation):
                 # No peer can repair a segment of that log.
                 await store.discard_damaged_end()
-            for source in map(self._peers.by_id.__getitem__, self._list_source_ids(operation)):
+            for source in self._peers.iterate_sources(self._list_source_ids(operation)):
                 try:
                     await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
                 except PadsumError as copy_error:

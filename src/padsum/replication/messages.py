@@ -240,6 +240,8 @@ class ReplicaHealthReport(Struct, frozen=True, kw_only=True):
     # The committed entries after its commit index, and for how long it has lacked the first of them.
     lag_entry_count: int = 0
     lag_s: float = 0.0
+    # The age of the oldest read of its disk that has not ended.
+    pending_read_s: float = 0.0
 
 
 class Fault(Struct, frozen=True):

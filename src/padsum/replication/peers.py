@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable
-from typing import TypeVar
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import TypeVar, cast
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
-from padsum.replication.errors import ReplicationError
+from padsum.replication.errors import DiskStalledError, ReplicationError
 from padsum.replication.messages import ExchangeFiller, Heartbeat, ReplicaHealthReport, Report
-from padsum.replication.transfer import fetch_blob
+from padsum.replication.stalls import run_unless_stalled
+from padsum.replication.transfer import Source, fetch_blob
 from padsum.tasks import Notifier
 from padsum.transport.rpc import RpcClient, RpcUnavailableError
 from padsum.transport.tls import Identity
@@ -92,6 +94,21 @@ class Peer:
         self.transfer.close()
 
 
+class _PromptSource:
+    """Its calls raise DiskStalledError once `describe_late_read` returns a reason."""
+
+    def __init__(self, peer: Peer, describe_late_read: Callable[[], str | None]) -> None:
+        self.peer, self._describe_late_read = peer, describe_late_read
+        self.was_late = False
+
+    async def call(self, request: object, reply_type: type[Reply]) -> Reply:
+        try:
+            return cast(Reply, await run_unless_stalled(self.peer.call(request, reply_type), self._describe_late_read))
+        except DiskStalledError:
+            self.was_late = True
+            raise
+
+
 class PeerSet:
     """Calls `on_change` after each heartbeat, failure and tick."""
 
@@ -161,7 +178,22 @@ class PeerSet:
         )
 
     async def fetch_blob(self, digest: bytes) -> bytes | None:
-        return await fetch_blob(self.get_live_peers(), digest)
+        return await fetch_blob(self.iterate_sources([peer.replica_id for peer in self.get_live_peers()]), digest)
+
+    def iterate_sources(self, replica_ids: Iterable[int]) -> Iterator[Source]:
+        """Yield each peer as a source that fails while its disk is late, then those that did, without that limit."""
+        sources = [
+            _PromptSource(self.by_id[key], partial(self._describe_late_read, key))
+            for key in sorted(replica_ids, key=lambda key: self._describe_late_read(key) is not None)
+        ]
+        yield from sources
+        yield from (source.peer for source in sources if source.was_late)
+
+    def _describe_late_read(self, replica_id: int) -> str | None:
+        heartbeat = self.heartbeats.get(replica_id)
+        if heartbeat is None or heartbeat.status.health.pending_read_s <= self.failure_timeout_s:
+            return None
+        return f"a read at coordinator-{replica_id} has not ended in {self.failure_timeout_s:g} s"
 
     def receive_heartbeat(self, peer_id: int, heartbeat: Heartbeat) -> None:
         if heartbeat.report.replica_id != peer_id:

@@ -12,7 +12,7 @@ from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.replication import scrubber
 from padsum.replication.driver import Driver
-from padsum.replication.errors import BlobUnavailableError, DamagedLogError, ReplicationError
+from padsum.replication.errors import DamagedLogError, ReplicationError
 from padsum.replication.health import find_faults
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.effects import EndTerm
@@ -144,21 +144,16 @@ class Replica(Driver[EntryT, StateT]):
         await self._polled.wait_until(is_saved, CONFIRMATION_TIMEOUT_S)
 
     async def read_entries(self, first_index: int, count: int) -> list[EntryT]:
-        """Return up to `count` committed entries. A damaged segment is repaired first, if a peer can do that."""
-        store, count = self._store, min(count, self.state.index + 1 - first_index)
+        """Return up to `count` committed entries. If no replica has them intact, wait for a repair of the segment."""
         try:
-            records = await store.read_records(first_index, count)
+            records = await self._reader.read_records(first_index, count)
         except DamagedLogError:
-            await self._polled.wait_until(lambda: not store.damaged_segments, REPAIR_TIMEOUT_S)
-            records = await store.read_records(first_index, count)
+            await self._polled.wait_until(lambda: not self._store.damaged_segments, REPAIR_TIMEOUT_S)
+            records = await self._reader.read_records(first_index, count)
         return [record.entry for record in records]
 
     async def read_blob(self, digest: bytes) -> bytes:
-        """Return the verified content, from a peer if the local copy is damaged."""
-        data = await self._store.read_blob(digest)
-        if data is None and (data := await self._peers.fetch_blob(digest)) is None:
-            raise BlobUnavailableError(f"no reachable coordinator has an intact copy of blob {digest.hex()}")
-        return data
+        return await self._reader.read_blob(digest)
 
     def find_read_stall(self, started_at: float | None = None) -> str | None:
         """Return why a read that began at `started_at`, by default the oldest in progress, is no longer awaited."""

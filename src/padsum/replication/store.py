@@ -216,6 +216,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
     def list_blob_digests(self, records: Sequence[LogRecord[EntryT]]) -> tuple[bytes, ...]:
         return tuple(digest for record in records for digest in self.log_format.get_blob_digests(record.entry))
 
+    def is_cached(self, first_index: int) -> bool:
+        """Return whether `read_records` needs no disk from `first_index` on."""
+        return first_index in self._records
+
     def get_snapshot(self, index: int) -> LogSnapshot[StateT]:
         """`index` is that of the last committed entry or of a later one."""
         return self.snapshots[index - self.state.index]
@@ -254,9 +258,6 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._read_start_times[function] = get_monotonic_time()
         try:
             return await self._run_in_thread(self._read_executor, function)
-        except FileReadError as error:
-            self.record_read_error(error)
-            raise DiskReadError(str(error)) from error
         finally:
             self._read_start_times.pop(function, None)
 
@@ -284,6 +285,9 @@ class ReplicaStore(Generic[EntryT, StateT]):
         future = asyncio.get_running_loop().run_in_executor(executor, function)
         try:
             return await asyncio.shield(future)
+        except FileReadError as error:
+            self.record_read_error(error)
+            raise DiskReadError(str(error)) from error
         except DamagedLogError as error:
             self.damaged_segments.add(error.first_index)
             raise
@@ -478,12 +482,13 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return data
 
     async def delete_transient_blobs(self) -> None:
-        """Delete those of the committed entries that are no longer active."""
+        """Delete those of the committed entries that are no longer active. A hung listing must not hold `lock`."""
+        paths = await self.run_read(self.blobs.list_transient_paths)
         async with self.lock:
             log_format = self.log_format
             entries = [entry for snapshot in self.snapshots for entry in log_format.get_active_entries(snapshot.state)]
             kept_digests = [digest for entry in entries for digest in log_format.get_blob_digests(entry)]
-            await self.run_write(lambda: self.blobs.delete_transient_blobs(kept_digests))
+            await self.run_write(lambda: self.blobs.delete_transient_blobs(paths, kept_digests))
         self.damaged_blobs = {
             digest: entry for digest, entry in self.damaged_blobs.items() if self.get_needed_digests(entry)
         }

@@ -98,12 +98,15 @@ async def fetch_blob(sources: Iterable[Source], digest: bytes) -> bytes | None:
     return None
 
 
-async def fetch_records(source: Source, first_index: int, count: int) -> list[LogRecord[Any]]:
-    """Return exactly `count` records, with their entries still encoded and without their blobs."""
+async def fetch_records(
+    source: Source, first_index: int, count: int, entry_type: type = Raw, target: LogPosition | None = None
+) -> list[LogRecord[Any]]:
+    """Return exactly `count` records without their blobs. Raise unless the log of `source` contains `target`."""
     records: list[LogRecord[Any]] = []
     while len(records) < count:
         index, batch_count = first_index + len(records), min(count - len(records), MAX_FETCHED_RECORD_COUNT)
-        records += (await _fetch_batch(source, Raw, FetchRecords(index, batch_count, with_blobs=False))).records
+        request = FetchRecords(index, batch_count, with_blobs=False, target=target or LogPosition())
+        records += (await _fetch_batch(source, entry_type, request)).records
     return records
 
 
