@@ -26,6 +26,7 @@ Commit 8a6d573 has the core; its parent has the rejected reconstruction.
 - **The model keeps `spent_costs` for its schedule**, advanced by the job's count of closed rounds. Reports state it as that model's epsilon. No ledger reads it.
 - **A site admits a job at its first computation**, so a refused or unapproved job reserves nothing. One write stores the admission and any close that made room for it.
 - **A forced recovery or an upgrade stops the job.** The work continues in a new job from the last model.
+- **All of a site's state is per job**: the account, the count of retries, and the record of its patients' splits.
 - **The ledger has three copies**: in `data/`, the bundle and the data set. All merge by the same maximum.
 
 ## Options
@@ -59,6 +60,7 @@ The marker is therefore a copy of the ledger, and a new bundle takes it over by 
 *The log bounds what is revealed.* An upload stays masked unless its round's list is committed, so only closed rounds count. Let r be what a site has revealed,
 o its ledger, and l the log's cost, with r <= o and r <= l. The next upload reveals at most c(o) <= c(r), since the cost c falls with what is spent. As x + c(x) rises
 with x, r + c(r) <= l + c(l). The leader computes c from a model that is no older than the site's, whose share of the remainder is no smaller.
+The attempts at the statistic round count once, because holders unmask at most one of them.
 `test_log_bounds_what_closed_rounds_reveal_whatever_the_site_misses_or_forgets` checks this under random losses.
 
 | Guarantee | 0.4.0 | Now |
@@ -83,5 +85,4 @@ A recovery costs a restarted site at most one job's budget, of the 8.6 that a li
 ## Left for later
 
 - A budget per patient can add each job's imports to `JobAccount`.
-- `patient-splits.msgpack` holds the rows of the latest job only. Interleaved jobs on one import work; after a new import, all but the latest refuse it.
 - A new job closes all open ones in the fold, and a site reports its remaining budget without other jobs' reservations. Both assume one job at a time.

@@ -108,7 +108,7 @@ def test_last_model_gives_each_sites_cost_in_every_job():
 
 async def end_job(models, stored_models, **state_fields):
     """Return the committed bodies. `stored_models` has each job's last model or its error, the latest job first."""
-    state = mock.Mock(privacy_costs=PrivacyCosts(), version=ModelVersion(9, 9, b"last"), **state_fields)
+    state = mock.Mock(privacy_costs=PrivacyCosts(), job=mock.Mock(version=ModelVersion(9, 9, b"last"), **state_fields))
     leadership, archive = mock.AsyncMock(), mock.AsyncMock(**{"find_recoverable_model.return_value": None})
     archive.list_jobs.return_value = [
         JobInfo(number, 0.0, version_digest=getattr(item, "digest", b""))
@@ -124,7 +124,7 @@ async def end_job(models, stored_models, **state_fields):
 async def test_upgrade_charges_and_abandons_a_closed_round_and_stops_the_job():
     model = build_model(spent_costs={}, participation={})
     models = mock.AsyncMock(**{"get_history.return_value.model": model})
-    migration, abandoned, stop = await end_job(models, [model], active_round_ids=(7,), job_closed_round_count=1)
+    migration, abandoned, stop = await end_job(models, [model], active_round_ids=(7,), closed_round_count=1)
     assert migration.privacy_costs.get_job_cost(model.job_id) == model.frozen.progress.max_round_cost
     assert (abandoned, stop) == (RoundAbandoned(7, mock.ANY), JobChanged("stopped", model.digest, False, model.job_id))
 

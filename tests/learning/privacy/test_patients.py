@@ -11,7 +11,7 @@ from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.privacy.ledger import LEDGER_NAME
-from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
+from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import SPLITS
 from padsum.protocol.costs import SiteCosts
 from tests.support.learning import (
@@ -101,7 +101,7 @@ def test_job_is_refused_while_a_new_patient_may_be_a_removed_one(tmp_path, model
 @pytest.mark.parametrize("record", ["lost", "damaged", "of an earlier job", "of a copy that has sent nothing"])
 def test_site_without_a_record_reads_only_the_import_that_the_log_names(tmp_path, model, record):
     logged_ids, other_dataset = (FIRST_DATASET.revision,), select_dataset(range(20, 40), range(10), range(10, 20))
-    path = tmp_path / PATIENTS_NAME
+    path = get_record_path(tmp_path, model.job_id)
     content = path.read_bytes()
     path.unlink()
     if record == "damaged":
@@ -114,11 +114,11 @@ def test_site_without_a_record_reads_only_the_import_that_the_log_names(tmp_path
 
 
 def test_old_record_accepts_only_logged_imports(tmp_path, model):
-    old_record = (tmp_path / PATIENTS_NAME).read_bytes()
+    old_record = get_record_path(tmp_path, model.job_id).read_bytes()
     extended, moved = select_dataset([*range(20), *range(40, 50)]), select_dataset(test=range(30, 50))
     logged_ids = FIRST_DATASET.revision, extended.revision
     assert is_accepted(tmp_path, extended, model, logged_ids[:1])
-    (tmp_path / PATIENTS_NAME).write_bytes(old_record)
+    get_record_path(tmp_path, model.job_id).write_bytes(old_record)
     assert not is_accepted(tmp_path, moved, model, logged_ids)
     assert is_accepted(tmp_path, FIRST_DATASET, model, logged_ids)
     assert not is_accepted(tmp_path, moved, model, logged_ids)
@@ -151,6 +151,18 @@ def test_return_to_an_earlier_job_accepts_no_import_that_may_move_its_removed_pa
     assert is_accepted(tmp_path, reduced, create_model(build_job()))
     assert is_accepted(tmp_path, reduced, model, logged_ids)
     assert not is_accepted(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model, logged_ids)
+
+
+def test_interleaved_jobs_each_follow_a_new_import_until_they_are_closed(tmp_path, model):
+    other = create_model(build_job())
+    assert is_accepted(tmp_path, FIRST_DATASET, other)
+    extended = select_dataset(test=range(30, 42))
+    assert all(is_accepted(tmp_path, extended, item, (FIRST_DATASET.revision,)) for item in (other, model))
+
+    contributor = build_contributor(tmp_path, dataset=extended)
+    contributor.synchronize_costs({model.job_id: SiteCosts("closed"), other.job_id: SiteCosts()})
+    contributor.compute(other)
+    assert [get_record_path(tmp_path, item.job_id).exists() for item in (model, other)] == [False, True]
 
 
 def test_record_connects_a_new_import_with_the_logged_one(tmp_path, model):
@@ -196,7 +208,7 @@ def test_listed_site_without_a_record_or_a_logged_import_is_refused(tmp_path, li
 @pytest.mark.parametrize("has_record", [False, True])
 def test_only_the_logged_import_is_trusted_for_the_rounds_of_a_former_id(tmp_path, model, has_record):
     if not has_record:
-        (tmp_path / PATIENTS_NAME).unlink()
+        get_record_path(tmp_path, model.job_id).unlink()
     dataset = select_dataset(test=range(30, 50))
     assert not is_accepted(tmp_path, dataset, model, (), (7,))
     assert is_accepted(tmp_path, dataset, model, (dataset.revision,), (7,))
@@ -251,6 +263,6 @@ def test_record_detects_that_another_spelling_of_an_id_has_moved_its_patient(
     imports = [import_with_new_images(tmp_path, 1, [canonical_id]), import_with_new_images(tmp_path, 2, spellings)]
     (first, first_split), (second, second_split) = reversed(imports) if is_reversed else imports
     assert (first_split == second_split) == keeps_split
-    PatientRecord(tmp_path / PATIENTS_NAME, first).store_rows("a")
-    assert PatientRecord(tmp_path / PATIENTS_NAME, second).get_change("a") == ("kept" if keeps_split else "unknown")
+    PatientRecord(tmp_path / "record", first).store_rows()
+    assert PatientRecord(tmp_path / "record", second).change == ("kept" if keeps_split else "unknown")
     assert (first.split_fractions == second.split_fractions == (0.3, 0.3)) == keeps_split

@@ -101,7 +101,9 @@ def test_log_bounds_what_closed_rounds_reveal_whatever_the_site_misses_or_forget
         cost, split = charge_upload(budget, model, weight_limit), model.progress.split
         if is_closed:
             log.close_round(model, (0, 1) if is_listed else (1,), model.plan_encoding(10, weight_limit))
-            revealed[split] = revealed.get(split, 0.0) + cost * is_listed
+            # Holders unmask at most one attempt at the centering round.
+            combine_costs = max if model.progress.kind == "centering" else sum
+            revealed[split] = combine_costs([revealed.get(split, 0.0), cost * is_listed])
             logged_cost = log.costs.select_site_costs([0])[model.job_id].costs.get(split, 0.0)
             assert revealed[split] <= logged_cost * (1 + 1e-9)
             model = advance_model(model) if is_saved else model

@@ -18,7 +18,7 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.accounts import JobAccount, JobRevision
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
-from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
+from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
@@ -44,6 +44,7 @@ class _JobState:
     """What this process knows of a job beyond its account. `listed_ids` are as of the last session's start."""
 
     accepted_job: SignedJob | None = None
+    patients: PatientRecord | None = None
     has_all_charges: bool = False
     listed_ids: tuple[int, ...] = ()
     # The uploads on the version with `attempted_round_count` rounds.
@@ -68,7 +69,6 @@ class HospitalBudget:
         self._hospital_id = hospital_id
         self._data_directory = data_directory
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
-        self._patients: PatientRecord | None = None
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
 
     def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts]) -> None:
@@ -122,11 +122,11 @@ class HospitalBudget:
         """
         if self._data_directory is None:
             return
-        if self._patients is None:
-            self._patients = PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
-        patients, job_id = self._patients, progress.job_id
-        change, recorded_ids = patients.get_change(job_id), set(patients.get_import_ids(job_id))
-        listed_ids = set(self._jobs[job_id].listed_ids)
+        job = self._jobs[progress.job_id]
+        if job.patients is None:
+            job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset)
+            self._remove_closed_records(self._data_directory)
+        change, recorded_ids, listed_ids = job.patients.change, set(job.patients.import_ids), set(job.listed_ids)
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
         former_ids = listed_ids - {self._hospital_id}
         untraced_hospital_ids = former_ids if recorded_ids else listed_ids
@@ -145,7 +145,7 @@ class HospitalBudget:
                 "budget could be spent twice; restore the earlier data set and restart the hospital, or await the "
                 "next job"
             )
-        patients.store_rows(job_id)
+        job.patients.store_rows()
 
     def get_remaining_cost(self) -> float:
         """Return what is unspent of `learning.lifetime_epsilon`, which is infinite if this hospital sets no limit."""
@@ -222,6 +222,13 @@ class HospitalBudget:
         job = self._jobs[job_id]
         job.attempt_count, job.attempted_round_count = self._count_attempts(progress), progress.round_count
         return weight
+
+    def _remove_closed_records(self, data_directory: Path) -> None:
+        """A job needs its patients' record until its closing is durable."""
+        closed_ids = [job_id for job_id, account in self.ledger.accounts.items() if account.state == "closed"]
+        self.ledger.store_changes()
+        for job_id in closed_ids:
+            get_record_path(data_directory, job_id).unlink(missing_ok=True)
 
     def _admit_job(self, progress: JobProgress, account: JobAccount) -> JobAccount:
         """The write that stores this admission also stores the closing of any job whose budget it takes over."""

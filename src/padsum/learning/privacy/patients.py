@@ -11,14 +11,13 @@ from typing import Final, Literal
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, Dataset
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
-PATIENTS_NAME: Final = "patient-splits.msgpack"
-FORMAT_VERSION: Final = 1
+# Format 1 was one file for the latest job, which an upgrade ends.
+FORMAT_VERSION: Final = 2
 _ROW_TYPE: Final = np.dtype([("digest", "<u8"), ("patient", "<i4"), ("split", "i1")])
 
 # In place of the number of a removed row's patient.
@@ -29,73 +28,50 @@ _REMOVED_PATIENT: Final = -2
 PatientChange = Literal["kept", "unknown", "moved"]
 
 
-class _StoredPatients(msgspec.Struct, frozen=True):
-    """`rows` also has those that were removed during the job `job_id`. `split_fractions` have held for all of them.
+class _StoredPatients(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`rows` also has those that were removed during the job. `split_fractions` have held for all of them.
 
-    `import_ids` are the revisions of the data sets that each job has read, by job ID.
+    `import_ids` are the revisions of the data sets that the job has read.
     """
 
-    format_version: Literal[1]
-    job_id: str
+    format_version: Literal[2]
     rows: bytes
-    split_fractions: tuple[float, float] | None = None
-    import_ids: dict[str, tuple[str, ...]] = {}
+    split_fractions: tuple[float, float] | None
+    import_ids: tuple[str, ...] = ()
+
+
+def get_record_path(data_directory: Path, job_id: str) -> Path:
+    return data_directory / f"patient-splits-{job_id}.msgpack"
 
 
 class PatientRecord:
-    """Compares `dataset` with the file at `path`. A damaged file counts as none."""
+    """One job's record at `path`, and the `change` from it to `dataset`. A damaged file counts as none."""
 
     def __init__(self, path: Path, dataset: Dataset) -> None:
         self._path = path
-        self._import_id = dataset.revision
-        self._rows = _describe_rows(dataset)
-        self._current = _StoredPatients(FORMAT_VERSION, "", self._rows.tobytes(), dataset.split_fractions)
-        self._stored, self._removed_rows = self._current, self._rows[:0]
-        self._change: PatientChange = "kept"
+        self.change: PatientChange = "kept"
+        rows, fractions = _describe_rows(dataset), dataset.split_fractions
+        stored, removed_rows = _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions), rows[:0]
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            self._stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
-        self._has_same_fractions = self._stored.split_fractions == dataset.split_fractions
-        if self._stored.rows != self._current.rows:
-            old_rows = np.frombuffer(self._stored.rows, _ROW_TYPE)
-            self._change, self._removed_rows = _compare_rows(old_rows, self._rows)
+            stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
+        if stored.rows != rows.tobytes():
+            old_rows = np.frombuffer(stored.rows, _ROW_TYPE)
+            self.change, removed_rows = _compare_rows(old_rows, rows)
+            if len(removed_rows) and stored.split_fractions != fractions:
+                fractions = None
             # New pseudonyms would move patients too. Known rows that have kept their split rule those out.
-            has_same_ids = 2 * len(self._removed_rows) < len(old_rows)
-            if self._change == "unknown" and self._has_same_fractions and dataset.split_fractions and has_same_ids:
-                self._change = "kept"
-        self._bound_job_ids: set[str] = set()
+            if self.change == "unknown" and fractions and 2 * len(removed_rows) < len(old_rows):
+                self.change = "kept"
+        self.import_ids = stored.import_ids
+        import_ids = tuple(dict.fromkeys((*stored.import_ids, dataset.revision)))
+        current = _StoredPatients(FORMAT_VERSION, rows.tobytes() + removed_rows.tobytes(), fractions, import_ids)
+        self._unstored = None if current == stored else current
 
-    def get_change(self, job_id: str) -> PatientChange:
-        """Return the change since `job_id` last read the data. Only the latest job's rows can be compared."""
-        if job_id == self._stored.job_id:
-            return self._change
-        import_ids, latest_ids = self.get_import_ids(job_id), self.get_import_ids(self._stored.job_id)
-        is_repeat = len(latest_ids) == 1 and latest_ids[0] in import_ids and self._stored.rows == self._current.rows
-        return "kept" if not import_ids or self._import_id in import_ids or is_repeat else "unknown"
-
-    def get_import_ids(self, job_id: str) -> tuple[str, ...]:
-        return self._stored.import_ids.get(job_id, ())
-
-    def store_rows(self, job_id: str) -> None:
-        """Make the data set the one that later imports are compared with. `get_change` must be "kept".
-
-        An earlier job that has read several imports stays limited to those, since their removed rows are not stored.
-        """
-        if job_id in self._bound_job_ids or (job_id != self._stored.job_id and len(self.get_import_ids(job_id)) > 1):
-            return
-        removed_rows = self._removed_rows if job_id == self._stored.job_id else self._rows[:0]
-        import_ids = tuple(dict.fromkeys((*self.get_import_ids(job_id), self._import_id)))
-        stored = replace(
-            self._current,
-            job_id=job_id,
-            rows=self._current.rows + removed_rows.tobytes(),
-            import_ids=self._stored.import_ids | {job_id: import_ids},
-        )
-        if len(removed_rows) and not self._has_same_fractions:
-            stored = replace(stored, split_fractions=None)
-        if stored != self._stored:
-            write_durably(self._path, encode_with_checksum(stored, msgspec.msgpack))
-        self._stored, self._removed_rows, self._change = stored, removed_rows, "kept"
-        self._bound_job_ids.add(job_id)
+    def store_rows(self) -> None:
+        """Make the data set the one that later imports are compared with. `change` must be "kept"."""
+        if self._unstored is not None:
+            write_durably(self._path, encode_with_checksum(self._unstored, msgspec.msgpack))
+            self.import_ids, self._unstored = self._unstored.import_ids, None
 
 
 def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
