@@ -38,6 +38,13 @@ async def test_size_limit_applies_to_each_request():
         assert await reader.read() == b""
 
 
+async def test_one_header_may_fill_the_size_limit():
+    async with open_stream() as (reader, writer):
+        for cookie_bytes, expected_status in ((9000, b"200"), (16_000, b"200"), (17_000, b"431")):
+            writer.write(REQUEST_START + b"Cookie: name=" + b"x" * cookie_bytes + b"\r\n\r\n")
+            assert (await reader.readuntil(b"\r\n\r\n")).split()[1] == expected_status
+
+
 @pytest.mark.parametrize("sent", [b"", REQUEST_START, REQUEST_START + b"\r\n" + REQUEST_START])
 async def test_incomplete_request_times_out(monkeypatch, sent):
     monkeypatch.setattr(http, "ANONYMOUS_REQUEST_TIMEOUT_S", 0.2)

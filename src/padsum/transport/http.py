@@ -93,6 +93,8 @@ async def serve_application(
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
         # A compressed body could expand beyond the application's size limit.
         auto_decompress=False,
+        # A browser sends all cookies in one header, which aiohttp would limit to 8,190 bytes.
+        max_field_size=MAX_ANONYMOUS_REQUEST_BYTES,
     )
     await runner.setup()
     try:
