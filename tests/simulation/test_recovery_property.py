@@ -87,8 +87,8 @@ def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(monk
     assert HungLeaderSimulation(seed, **traits).run().counts["saved_rounds"] > 10
 
 
-@pytest.mark.xfail(reason="a hospital has several draws outstanding", strict=True, raises=AssertionError)
-def test_rounds_run_on_devices_that_hold_only_the_last_draw_of_each_site(monkeypatch):
+def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch, caplog):
+    """Such a device breaks the requirement "Held keys". That stalls the rounds, and breaks no other promise."""
     serve_call = DeviceService.serve_call
 
     def drop_unfetched_keys(self, machine, peer_id, call, request):
@@ -102,7 +102,9 @@ def test_rounds_run_on_devices_that_hold_only_the_last_draw_of_each_site(monkeyp
 
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
-    simulation.run(lambda _: run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= 3, 60.0))
+    with pytest.raises(ViolationError, match=r"^recovery: no round is saved .*key shortage"):
+        simulation.run(lambda _: run_until(simulation, lambda: simulation.timeline.now >= 60.0, 61.0))
+    assert "dec_keys returned status=400" in caplog.text
 
 
 @pytest.mark.parametrize("name", STALLS)
