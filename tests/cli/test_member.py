@@ -131,7 +131,7 @@ def test_removal_says_when_too_few_hubs_remain_for_the_graph_scheme(tmp_path, hu
 
 def remove_hub_with_key_devices(directory):
     """Return the command's output, and the links of hospital 5."""
-    hospital = HospitalSpec(key_devices=(KeyDevice(address=Address("127.0.0.1", 1)),))
+    hospital = HospitalSpec(key_devices=(KeyDevice(address=Address("127.0.0.1", 1), max_key_age_s=600),))
     provision_federation(Federation(hospitals=(hospital,) * 14, key=KeySupply(hub_count=2)), directory)
     output = CliRunner().invoke(app, ["remove", str(directory), "0", "--offline"], catch_exceptions=False).output
     config, roster = load_hospital_config(directory / "hospital-5"), load_authority(directory).read_roster().roster

@@ -15,6 +15,8 @@ from tests.support.key_device import start_mock_device
         ({}, [], 800, 27.5, "22,000 requests (max_key_per_request=1"),
         ({}, [100, 100, 9000], 800, 320, "key rate of 100 B/s"),
         ({"max_key_count": 2}, [], 800, 50, "store of max_key_count=2"),
+        ({"max_key_count": 0}, [], 800, 27.5, "22,000 requests"),
+        ({"max_key_count": 0, "stored_key_count": 0}, [], 800, 27.5, "22,000 requests"),
         ({"max_key_per_request": 128}, [], 800, 4.72, "key IDs"),
     ],
 )

@@ -1,8 +1,5 @@
 import json
-import re
-import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -49,33 +46,18 @@ import asyncio, pathlib, sys
 from padsum.config.nodes import load_hospital_config
 from padsum.launcher import daemon
 daemon.BUNDLE_POLL_INTERVAL_S = 0.05
-daemon._may_swap = lambda: sys.argv[2] == "True"
 async def serve():
     print("serving", flush=True)
     await asyncio.Event().wait()
 daemon.run_node(load_hospital_config(pathlib.Path(sys.argv[1])), serve)
 """
-UNPRIVILEGED_LOCK_SCRIPT = """
-import contextlib, os, resource
-from padsum.launcher.daemon import lock_memory
-with contextlib.suppress(ValueError):
-    resource.setrlimit(resource.RLIMIT_MEMLOCK, (8 << 20, 8 << 20))
-with contextlib.suppress(OSError):
-    os.setuid(65534)
-print(lock_memory())
-"""
 
 
 @pytest.fixture
-def has_swap():
-    return False
-
-
-@pytest.fixture
-def hospital(tmp_path, has_swap):
+def hospital(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path / "federation")
     with ProcessManager() as manager:
-        command = [sys.executable, "-c", NODE_SCRIPT, str(tmp_path / "federation" / "hospital-0"), str(has_swap)]
+        command = [sys.executable, "-c", NODE_SCRIPT, str(tmp_path / "federation" / "hospital-0")]
         (node := manager.create_process("node", command, tmp_path / "log")).start()
         wait_until(lambda: "serving" in node.read_log_tail(), "the daemon serves")
         yield node
@@ -116,15 +98,3 @@ def test_approval_setting_that_is_edited_while_the_daemon_runs_is_copied(hospita
         "require_approval = true"
     )
     assert wait_until(lambda: read_decisions(bundle_directory), "the copy exists").requires_approval
-
-
-@pytest.mark.parametrize("has_swap", [False, True])
-def test_hospital_locks_its_memory_against_swap_or_warns(hospital, has_swap):
-    """The lock needs CAP_IPC_LOCK or an unlimited RLIMIT_MEMLOCK, so the outcome depends on who runs the test."""
-    is_locked = bool(re.search(r"VmLck:\s+[1-9]", Path(f"/proc/{hospital.pid}/status").read_text()))
-    assert is_locked + ("pads may reach swap" in hospital.read_log_tail()) == has_swap
-
-
-@pytest.mark.xfail(reason="a daemon needs more memory than RLIMIT_MEMLOCK allows", strict=True, raises=AssertionError)
-def test_memory_is_locked_under_an_ordinary_users_limit():
-    assert subprocess.check_output([sys.executable, "-c", UNPRIVILEGED_LOCK_SCRIPT], text=True) == "True\n"

@@ -350,7 +350,7 @@ def test_damaged_record_of_a_read_only_operator_grants_no_access(tmp_path, name)
 @pytest.mark.parametrize("change_name", ["add-aggregator", "move"])
 def test_servers_change_after_a_device_has_named_an_added_hospital(latest, change_name):
     def build_devices(peer_id):
-        return (KeyDevice(address=Address("127.0.0.1", 9001), peer_ids=(peer_id,)),)
+        return (KeyDevice(address=Address("127.0.0.1", 9001), peer_ids=(peer_id,), max_key_age_s=600),)
 
     first, *others = latest.federation.hospitals
     hospitals = (replace(first, key_devices=build_devices(12)), *others)

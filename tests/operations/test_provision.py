@@ -187,7 +187,7 @@ def test_trainer_options_are_not_read_or_written_as_addresses(tmp_path, options)
 
 
 def test_added_hospital_needs_a_key_device_exactly_if_its_peers_have_one(directory, tmp_path):
-    table = {"hospital": [{"key_device": [{"address": "127.0.0.1:9"}]}] * 12}
+    table = {"hospital": [{"key_device": [{"address": "127.0.0.1:9", "max_key_age_s": 600}]}] * 12}
     provision_federation(federation := parse_federation(table, "test"), tmp_path / "devices")
     with pytest.raises(ConfigError, match="has no key_device for that link"):
         add_hospital(load_authority(directory), federation.hospitals[0])

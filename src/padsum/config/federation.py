@@ -245,8 +245,8 @@ def check_new_federation(federation: Federation) -> None:
     devices_by_hospital = {key: listed_devices.get(key, ()) for key in range(federation.get_hospital_count())}
     for hospital_id, hospital in enumerate(federation.hospitals):
         if hospital.key_devices:
-            check_device_lifetimes(hospital_id, hospital, rounds)
             check_key_devices(hospital_id, devices_by_hospital, hub_count)
+            check_device_lifetimes(hospital_id, hospital, rounds)
     for index, spec in enumerate(federation.coordinators):
         if spec.etcd_client_address is not None and not is_loopback(spec.etcd_client_address):
             raise ConfigError(
@@ -256,7 +256,7 @@ def check_new_federation(federation: Federation) -> None:
 
 def check_device_lifetimes(hospital_id: int, hospital: HospitalSpec, rounds: RoundSettings) -> None:
     for device in hospital.key_devices:
-        if device.standard_only and device.lifetime_s - device.max_key_age_s <= rounds.stock_lifetime_s:
+        if device.standard_only and device.remaining_lifetime_s <= rounds.stock_lifetime_s:
             raise ConfigError(
                 f"hospital[{hospital_id}].key_device: {device.describe_short_lifetime(rounds.stock_lifetime_s)} of "
                 f"rounds.timeout_s = {rounds.timeout_s:g}"

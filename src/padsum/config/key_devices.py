@@ -1,9 +1,39 @@
-"""The check that both ends of a link get their key from the same kind of source."""
+"""Checks of the declared key devices: their key ages, and that both ends of a link have one."""
 
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from padsum.config.keys import KeyDevice, find_device, has_link
+from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
 from padsum.errors import ConfigError
+
+# Releases up to 0.4.0 stored this `max_key_age_s` for a device whose table stated none.
+FORMER_DEFAULT_KEY_AGE_S = 600.0
+
+
+def check_key_ages(config: HospitalConfig) -> None:
+    """Raise ConfigError unless a person has stated `max_key_age_s` for each device that needs it."""
+    path = config.bundle_directory / CONFIG_FILE_NAME
+    for index, device in enumerate(config.keys.devices):
+        try:
+            age_s = device.require_key_age_s()
+        except ConfigError as error:
+            raise ConfigError(f"{path}: keys.devices[{index}]: {error}") from None
+        if age_s == FORMER_DEFAULT_KEY_AGE_S and not device.key_age_is_confirmed:
+            raise ConfigError(
+                f"{path}: keys.devices[{index}].max_key_age_s = {age_s:g} may be the default of an earlier release. "
+                f'Set it to the age of the oldest key that "{device.address}" delivers, as its vendor states it. '
+                f"If that is {age_s:g} s, add key_age_is_confirmed = true on the next line"
+            )
+
+
+def confirm_key_ages(devices: Sequence[KeyDevice]) -> tuple[KeyDevice, ...]:
+    """Return the devices of a table that a person has just supplied, in the form in which they are stored."""
+    return tuple(
+        replace(device, key_age_is_confirmed=True) if device.max_key_age_s == FORMER_DEFAULT_KEY_AGE_S else device
+        for device in devices
+    )
 
 
 def check_key_devices(

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from padsum.config.address import Address
+from padsum.errors import ConfigError
 
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
@@ -73,21 +74,39 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     peer_sae_ids: dict[NodeId, str] = {}
     standard_only: bool = True
     # A standard-only device reports no lifetime. Its keys count as `max_key_age_s` old on delivery,
-    # and expire at the age `lifetime_s`.
+    # and expire at the age `lifetime_s`. padsum cannot observe `max_key_age_s`, so it has no default.
     lifetime_s: Duration = 900.0
-    max_key_age_s: Annotated[float, Meta(ge=0)] = 600.0
+    max_key_age_s: Annotated[float, Meta(ge=0)] | None = None
+    # True if a person has stated a `max_key_age_s` that equals the default which releases up to 0.4.0 stored.
+    key_age_is_confirmed: bool | None = None
     # The device's PKI. The default is the hospital's own credentials.
     ca_path: Path | None = None
     certificate_path: Path | None = None
     key_path: Path | None = None
 
     def __post_init__(self) -> None:
-        if self.max_key_age_s >= self.lifetime_s:
+        if self.max_key_age_s is not None and self.max_key_age_s >= self.lifetime_s:
             raise ValueError(f"max_key_age_s={self.max_key_age_s} must be below lifetime_s={self.lifetime_s}")
         if (self.certificate_path is None) != (self.key_path is None):
             raise ValueError(
                 f"certificate_path={self.certificate_path} and key_path={self.key_path} must be set together"
             )
+
+    def require_key_age_s(self) -> float:
+        """Return the age that a key counts as on delivery. A server with padsum's extensions reports true lifetimes."""
+        if not self.standard_only:
+            return 0.0
+        if self.max_key_age_s is None:
+            raise ConfigError(
+                f'the key device at "{self.address}" needs max_key_age_s: the age in seconds of the oldest key that it '
+                "delivers. padsum cannot measure it, so ask the vendor"
+            )
+        return self.max_key_age_s
+
+    @property
+    def remaining_lifetime_s(self) -> float:
+        """The longest time for which a key is usable after its request."""
+        return self.lifetime_s - self.require_key_age_s()
 
     def describe_short_lifetime(self, min_lifetime_s: float) -> str:
         return (

@@ -123,6 +123,9 @@ class HospitalConfig(NodeConfig, frozen=True, kw_only=True):
     max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
     coordinator_addresses: Annotated[dict[NodeId, Address], Meta(min_length=1)]
     policy: Policy
+    # Lets the daemon run with swap and without a memory lock. It is off because padsum cannot see whether swap is
+    # encrypted; an administrator who knows that turns it on (journal/decisions/declared-key-facts.md).
+    swap_is_encrypted: bool = False
     keys: KeySettings
     learning: LearningSettings = field(default_factory=LearningSettings)
 
@@ -216,6 +219,7 @@ class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
     listen_address: Address
     first_hospital_id: NodeId = 0
     end_hospital_id: NodeId | None = None
+    swap_is_encrypted: bool = False  # As in HospitalConfig.
     supply: KeySupply = KeySupply()
 
     def __post_init__(self) -> None:

@@ -278,7 +278,7 @@ class KeyClient:
         if device.standard_only:
             # The federation's own key servers deliver each key once, even across their restarts.
             guard = (
-                RepeatGuard(device.max_key_age_s, device.lifetime_s)
+                RepeatGuard(device.require_key_age_s(), device.lifetime_s)
                 if device in self._settings.devices
                 else RepeatGuard()
             )

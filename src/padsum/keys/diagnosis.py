@@ -106,14 +106,19 @@ def find_tightest_limit(
             f"its {request_count:,} requests ({smallest.describe_limits()}) at {requests_per_s:,.0f} requests/s",
         ),
         Limit(
-            pad_bytes / max(smallest.capacity_bytes, 1) * WRITE_INTERVAL_S,
-            f"a store of max_key_count={smallest.max_key_count} keys of key_size={smallest.key_size}",
-        ),
-        Limit(
             device.lifetime_s * id_count / max_id_count,
             f"its {id_count:,} keys of max_key_size={smallest.max_key_size}, since a hospital records at most "
             f"{max_id_count:,} key IDs per lifetime_s={device.lifetime_s:g}",
         ),
+    ]
+    # A device that reports no `max_key_count` has a store of unknown size, of which its stock is only a lower bound.
+    limits += [
+        Limit(
+            pad_bytes / max(status.capacity_bytes, 1) * WRITE_INTERVAL_S,
+            f"a store of max_key_count={status.max_key_count} keys of key_size={status.key_size}",
+        )
+        for status in statuses.values()
+        if status.max_key_count > 0
     ]
     if rates:
         rate = statistics.median(rates)
@@ -159,7 +164,7 @@ async def _check_source(
 async def _check_device(
     endpoint: Endpoint, device: KeyDevice, peer_ids: list[int], pad_bytes: int, min_lifetime_s: float
 ) -> _SourceReport:
-    report = _SourceReport(max_refill_s=device.lifetime_s - device.max_key_age_s - min_lifetime_s)
+    report = _SourceReport(max_refill_s=device.remaining_lifetime_s - min_lifetime_s)
     if report.max_refill_s <= 0:
         report.notes.append(device.describe_short_lifetime(min_lifetime_s))
         return report

@@ -88,7 +88,7 @@ class StandardSource:
         self._health_tests = health_tests
         self._seen_ids = seen_ids
         self._guard = guard
-        self._remaining_lifetime_s = device.lifetime_s - device.max_key_age_s
+        self._remaining_lifetime_s = device.remaining_lifetime_s
         self._peers: dict[int, _Peer] = {}
         # The time and size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()

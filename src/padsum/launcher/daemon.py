@@ -10,15 +10,14 @@ import platform
 import resource
 import signal
 from collections.abc import Callable, Coroutine
-from pathlib import Path
 from typing import Any, cast
 
 import uvloop
 
+from padsum.config.key_devices import check_key_ages
 from padsum.config.nodes import (
     SIGNING_KEY_FILE_NAME,
     HospitalConfig,
-    KeyServerConfig,
     NodeConfig,
     check_secret_permissions,
     read_latest_roster,
@@ -30,6 +29,7 @@ from padsum.launcher.logs import configure_logging
 from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import ValidityPeriodError, check_credentials
 from padsum.operations.site import pin_decisions
+from padsum.operations.swap import protect_pads
 from padsum.tasks import exit_scheduler
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
@@ -41,10 +41,6 @@ BUNDLE_POLL_INTERVAL_S = 2.0
 HEAP_TRIM_INTERVAL_S = 60.0
 # The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
 _MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
-
-SWAPS_PATH = Path("/proc/swaps")
-# MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT. The last one leaves untouched pages unallocated.
-_LOCK_FLAGS = 1 | 2 | 4
 
 logger = logging.getLogger(__name__)
 
@@ -62,28 +58,6 @@ def configure_allocator() -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, value in _MALLOC_OPTIONS.values():
             ctypes.CDLL(None).mallopt(option, value)
-
-
-def lock_memory() -> bool:
-    """Keep all present and future pages out of swap. Return False without CAP_IPC_LOCK or an unlimited RLIMIT_MEMLOCK.
-
-    Under a finite limit, a lock would make later allocations fail. With the soft limit 0, it needs the capability.
-    """
-    _, hard_limit = limits = resource.getrlimit(resource.RLIMIT_MEMLOCK)
-    resource.setrlimit(resource.RLIMIT_MEMLOCK, (hard_limit if hard_limit == resource.RLIM_INFINITY else 0, hard_limit))
-    if ctypes.CDLL(None).mlockall(_LOCK_FLAGS):
-        resource.setrlimit(resource.RLIMIT_MEMLOCK, limits)
-        return False
-    return True
-
-
-def _may_swap() -> bool:
-    """Return whether the machine has swap, and this process's cgroup does not forbid it."""
-    with contextlib.suppress(OSError):
-        cgroup_name = Path("/proc/self/cgroup").read_text().partition("::/")[2].strip()
-        if Path("/sys/fs/cgroup", cgroup_name, "memory.swap.max").read_text().strip() == "0":
-            return False
-    return SWAPS_PATH.exists() and len(SWAPS_PATH.read_text().splitlines()) > 1
 
 
 async def _trim_heap() -> None:
@@ -118,8 +92,9 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         # The clock may not be set yet, so the exit code must let the supervisor try again.
         raise PadsumError(str(error)) from None
     check_secret_permissions(config)
-    limits_warning = None
+    limits_warning, swap_warning = None, protect_pads(config)
     if isinstance(config, HospitalConfig):
+        check_key_ages(config)
         limits_warning = check_limits(config)
         pin_limits(config)
     revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
@@ -129,10 +104,8 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         pin_public_key(config.credentials.certificate_path)
 
     async def serve_and_watch() -> None:
-        if limits_warning:
-            logger.warning(limits_warning)
-        if isinstance(config, HospitalConfig | KeyServerConfig) and _may_swap() and not lock_memory():
-            logger.warning("pads may reach swap: use `padsum install-service`, or allow `ulimit -l unlimited`")
+        for warning in filter(None, (limits_warning, swap_warning)):
+            logger.warning(warning)
         stop = cast(asyncio.Task[None], asyncio.current_task()).cancel
         watchers = list(map(asyncio.create_task, (_maintain_bundle(config), _watch_bundle(config, signing_key, stop))))
         try:

@@ -13,11 +13,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from padsum.config.address import Address, can_listen, is_loopback
+from padsum.config.key_devices import check_key_ages
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
     AggregatorConfig,
     CoordinatorConfig,
     HospitalConfig,
+    KeyServerConfig,
     NodeConfig,
     OperatorConfig,
     check_secret_permissions,
@@ -36,6 +38,7 @@ from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
 from padsum.operations.renewal import RENEWED_DIRECTORY_NAME, check_credentials
+from padsum.operations.swap import describe_swap_risk
 from padsum.protocol.roster import Roster
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
@@ -82,6 +85,7 @@ def check_bundle(
         config = load_node_config(bundle_directory, NodeConfig)
         if isinstance(config, HospitalConfig):
             read_consent(bundle_directory)
+            check_key_ages(config)
         if isinstance(config, HospitalConfig | OperatorConfig):
             proxy = read_site_settings(bundle_directory).get_proxy()
     except PadsumError as error:
@@ -104,6 +108,9 @@ def check_bundle(
         findings.append(Finding(config.name, "connections", "warning", detail))
         can_connect = False
     run_check("secrets", lambda: _check_secrets(config))
+    if isinstance(config, HospitalConfig | KeyServerConfig) and (risk := describe_swap_risk(config)):
+        # It is no failure, because the daemon may get another cgroup and other limits than this process.
+        findings.append(Finding(config.name, "swap", "warning", risk))
     if not isinstance(config, OperatorConfig | AggregatorConfig):
         run_check("disk", lambda: _check_disk(config))
     if list_listen_addresses(config):

@@ -16,7 +16,7 @@ from padsum.config.federation import (
     check_device_lifetimes,
     compute_min_hub_count,
 )
-from padsum.config.key_devices import check_key_devices
+from padsum.config.key_devices import check_key_devices, confirm_key_ages
 from padsum.config.keys import choose_hub_end_id
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
@@ -65,10 +65,11 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
         member = build_hospital_member(hospital_id, spec, keys, roster.hospitals)
         check_device_lifetimes(hospital_id, spec, authority.federation.rounds)
         _check_links(authority, roster, hospital_id, spec)
-        authority.write_hospital_spec(transaction, hospital_id, spec)
+        stored_spec = replace(spec, key_devices=confirm_key_ages(spec.key_devices))
+        authority.write_hospital_spec(transaction, hospital_id, stored_spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
         signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(f"hospital-{hospital_id}", keys))
-        config = build_hospital_config(authority, signed_roster, hospital_id, spec)
+        config = build_hospital_config(authority, signed_roster, hospital_id, stored_spec)
         _write_new_bundle(transaction, authority, config, keys, spec)
     return config
 

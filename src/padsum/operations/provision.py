@@ -8,6 +8,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation, check_new_federation
+from padsum.config.key_devices import confirm_key_ages
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.errors import ConfigError
 from padsum.learning.job import set_default_label_policy
@@ -35,6 +36,8 @@ def provision_federation(
     complete_transaction(output_directory)
     _require_unused(output_directory)
     check_new_federation(federation)
+    hospitals = (replace(spec, key_devices=confirm_key_ages(spec.key_devices)) for spec in federation.hospitals)
+    federation = replace(federation, hospitals=tuple(hospitals))
     if federation.key.hub_count is not None and federation.key.shard_by is None:
         federation = replace(federation, key=replace(federation.key, shard_by="higher_id"))
     with PortAllocator() if port_allocator is None else nullcontext(port_allocator) as allocator:
