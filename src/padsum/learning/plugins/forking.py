@@ -1,6 +1,7 @@
 """Runs one call of a plug-in in a fork of the worker, so that nothing but its result outlives the call."""
 
 import gc
+import importlib
 import os
 import sys
 from collections.abc import Callable
@@ -10,6 +11,13 @@ import numpy as np
 import psutil
 
 from padsum.learning.trainer import TrainerError
+
+
+def preload_libraries() -> None:
+    """Import what PyTorch would import for the first optimizer of every fork, which takes over a second."""
+    if "torch" in sys.modules:
+        with suppress(ImportError):
+            importlib.import_module("torch._dynamo")
 
 
 def is_fork_safe() -> bool:

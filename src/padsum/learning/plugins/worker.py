@@ -15,7 +15,7 @@ from typing import Any, Protocol, cast, runtime_checkable
 import msgspec
 import numpy as np
 
-from padsum.learning.plugins.forking import is_fork_safe, run_forked
+from padsum.learning.plugins.forking import is_fork_safe, preload_libraries, run_forked
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
@@ -88,6 +88,7 @@ class RequestHandler:
             return self._compute_reply(request)
         if isinstance(request, TrainRequest):
             adapter.start_round(request.round_number)
+            preload_libraries()
         adapter.is_forked = adapter.needs_process_per_call and is_fork_safe()
         if adapter.is_forked:
             try:
