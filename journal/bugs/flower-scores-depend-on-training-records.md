@@ -19,11 +19,11 @@ with a fixed linear `predict`, a prevalence of 30% and 150 test patients per hos
 
 That would remove the evaluation of every Flower client, also of those that leak nothing, so it was not kept.
 
-**Still open.** The manual says that `predict` must use only its arguments and public constants. Nothing enforces that. These options were reasoned, not built:
+**Fixed in 0.5.0** by [a statistic of two values](../decisions/opaque-plugins.md). These options were reasoned, not built:
 
 | Option | Why not |
 |---|---|
 | Hide the site's files from that process | An unmodified `client_fn` would fail. |
 | Compare scores on random rows with the operator's | The refusal would depend on the records too. |
 
-**Test.** The expected failure `test_private_scores_do_not_depend_on_a_training_record`.
+**Test.** `test_record_that_changes_all_scores_moves_a_statistic_by_at_most_one`.

@@ -110,3 +110,5 @@ three times slower. Packing the batches fully would need kernels that are exact 
 
 Sums over patients are rounded, by about 1e-7 of their size, which no model can amplify. A module's process that runs out of
 memory or exceeds `trainer_timeout_s` still gives zeros for the whole hospital; only the number of images decides that.
+
+Since 0.5.0, an opaque plug-in has no fork per patient and no measured time limit; see [opaque-plugins.md](opaque-plugins.md).
