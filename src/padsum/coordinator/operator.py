@@ -352,6 +352,9 @@ class OperatorService:
             model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:
             status = request.status
+            if status == "running":
+                failures = model.progress.plugin_failures.reset_level()
+                model = model.replace_progress(replace(model.progress, plugin_failures=failures))
         await term.commit_change(JobChanged(status, model.digest, False, model.job_id), model)
 
 

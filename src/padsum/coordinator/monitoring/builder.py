@@ -91,6 +91,7 @@ class StatusBuilder:
             replication=replication,
             policy=config.policy,
             scheme=config.rounds.scheme,
+            round_interval_s=config.rounds.interval_s,
             roster_version=roster.version,
             version_round_id=state.job.version.round_id,
             saved_round_count=state.saved_round_count,
