@@ -92,6 +92,9 @@ class Contributor:
     def set_trust(self, authority_certificate, roster):
         pass
 
+    def retain_jobs(self, job_ids):
+        pass
+
     def choose_duration(self, contribution, duration_s):
         return duration_s
 
