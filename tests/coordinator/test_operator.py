@@ -41,7 +41,7 @@ def create_job_service(tmp_path, model, closed_round_count=0):
     term = mock.AsyncMock()
     term.quiesce_rounds, term.leader.job.history.model = contextlib.nullcontext, model
     term.leader.state = LogState(jobs={"": JobState("running", closed_round_count=closed_round_count)})
-    replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, get_unverified_reason=lambda: None)
+    replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, require_verified_log=lambda: None)
     return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
 
 

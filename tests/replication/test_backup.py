@@ -320,7 +320,7 @@ async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(clust
     (directory / "log").rename(tmp_path / "log")
     await restore_backup(cluster.configs[leader_id], tmp_path / "backup")
     async with RoundStore(directory) as store:
-        assert store.state == store.head_state and store.progress.is_restored
+        assert store.state == store.head_state
         await store.save_commit()
     shutil.rmtree(directory / "log")
     (tmp_path / "log").rename(directory / "log")

@@ -11,8 +11,6 @@ from padsum.coordinator.requests import GetRounds, SetJobStatus
 from padsum.protocol.log import JobChanged, RosterChanged, RoundSaved
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.signing import Signer
-from padsum.replication.segments import FORMAT_VERSION, encode_frame
-from padsum.replication.store import Progress
 from padsum.transport.rpc import NotLeaderError
 from tests.simulation.federation import Simulation
 from tests.simulation.machines import AUTHORITY_KEY
@@ -193,12 +191,12 @@ def test_replica_that_missed_a_recovery_answers_no_operator_with_one_old_disk(is
         simulation.network.partitions.clear()
         disks.mount_disk(third, old_disk)
         disks.start_machines([absent, third], 25)
-        assert f"or for coordinator {excluded.node_id}" in find_refusal(simulation, GetRounds(1))
+        assert "to compare the coordinators' log" in find_refusal(simulation, GetRounds(1))
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
-@pytest.mark.parametrize("remedy", ["hospitals", "coordinator", "recovery"])
+@pytest.mark.parametrize("remedy", ["hospitals", "recovery"])
 def test_each_advice_ends_the_wait_of_a_restart_without_a_coordinator(remedy):
     def run_faults(disks):
         simulation = disks.simulation
@@ -211,39 +209,36 @@ def test_each_advice_ends_the_wait_of_a_restart_without_a_coordinator(remedy):
         if remedy == "recovery":
             disks.recover_log()
         quorum_size = len(simulation.hospitals) - simulation.policy.min_participants + 1
-        machines = {"hospitals": simulation.hospitals[:quorum_size], "coordinator": [excluded]}
-        disks.start_machines(machines.get(remedy, []), 8)
+        disks.start_machines(simulation.hospitals[:quorum_size] if remedy == "hospitals" else [], 8)
         assert not find_refusal(simulation, GetRounds(1))
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
-def test_restored_log_answers_no_operator_until_hospitals_have_confirmed_it():
+def test_each_generation_answers_no_operator_until_a_quorum_of_hospitals_has_compared_its_log():
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
-        disks.stop_machines(coordinators)
-        for machine in coordinators:
-            [path] = [path for path in machine.disk.files if path.endswith("/progress")]
-            machine.disk.files[path] = encode_frame(Progress(FORMAT_VERSION, is_restored=True))
+        quorum_size = len(simulation.hospitals) - simulation.policy.min_participants + 1
         for _ in range(2):
-            disks.start_machines(coordinators, 8)
-            for request in (GetRounds(1), PruneAggregates(1)):
-                assert "to compare the restored log" in find_refusal(simulation, request)
             disks.stop_machines(coordinators)
-        for machines in (coordinators + simulation.hospitals, coordinators):
-            disks.start_machines(machines, 8)
+            disks.start_machines(coordinators + simulation.hospitals[1:quorum_size], 8)
+            for request in (GetRounds(1), PruneAggregates(1), SetJobStatus("stopped")):
+                assert f"waiting for {quorum_size} hospital" in find_refusal(simulation, request)
+            disks.start_machines(simulation.hospitals[:1], 8)
             assert not find_refusal(simulation, GetRounds(1))
-            disks.stop_machines(coordinators)
-        disks.start_machines(coordinators, 8)
+        # The comparison outlasts the hospitals and the leader.
+        disks.stop_machines([find_leader(simulation)])
+        disks.wait(8)
+        assert not find_refusal(simulation, GetRounds(1))
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
-@pytest.mark.xfail(reason="snapshots of all disks equal a power failure", strict=True, raises=AssertionError)
-def test_coordinators_that_all_start_from_snapshots_answer_no_operator():
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_coordinators_that_all_start_from_snapshots_answer_no_operator(is_empty):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
-        snapshots = [dict(machine.disk.files) for machine in coordinators]
+        snapshots = [{} if is_empty else dict(machine.disk.files) for machine in coordinators]
         disks.wait(6)
         disks.stop_machines(coordinators)
         for machine, files in zip(coordinators, snapshots, strict=True):

@@ -70,9 +70,18 @@ async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False)
     return await commit_and_store(leadership, body, [aggregate, model] if has_checkpoint else [aggregate])
 
 
+async def verify_log(replica):
+    """Stand in for the quorum of hospitals, which is one. A real round or prune follows their comparison."""
+    if replica.get_unverified_reason():
+        replica.observe_witness(HOSPITAL_IDS[-1], None)
+        await replica._witnesses.find_unknown_entries()
+        replica._advance_machine()
+
+
 async def serve_replica(replica, config):
     async def handle_request(request):
         if isinstance(request, PruneAggregates):
+            await verify_log(replica)
             return await prune_aggregates(replica, Archive(replica, config.data_directory), request.before_round_id)
         return await replica.handle_operator_request(request)
 
@@ -120,7 +129,7 @@ class ReplicaCluster:
             self._tasks[key] = asyncio.create_task(serve_replica(self.replicas[key], self.configs[key]))
 
     async def prune_aggregates(self, leader_id, before_round_id):
-        replica = self.replicas[leader_id]
+        await verify_log(replica := self.replicas[leader_id])
         return await prune_aggregates(
             replica, Archive(replica, self.configs[leader_id].data_directory), before_round_id
         )
@@ -178,6 +187,7 @@ class ReplicaCluster:
         while len(self.saved_entries) < expected_count:
             leader_id, leadership = await self.find_leader()
             try:
+                await verify_log(self.replicas[leader_id])
                 self.saved_entries.append(await save_round(self.replicas[leader_id], leadership, **options))
             except ReplicationError:
                 await asyncio.sleep(0.05)

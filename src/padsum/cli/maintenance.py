@@ -41,7 +41,8 @@ def back_up_log(
         )
     if (retention_days := get_default_retention(config) if retention_days is None else retention_days) is not None:
         oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))
-        print(f"The coordinators keep the aggregates from round {oldest_round_id or 1} on.")
+        if oldest_round_id is not None:
+            print(f"The coordinators keep the aggregates from round {oldest_round_id or 1} on.")
 
 
 def restore_log(
@@ -164,12 +165,12 @@ def recover_log(
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
     from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
-    from padsum.operations.client import describe_problem, find_leader_status
+    from padsum.operations.client import describe_recovery_cause, find_leader_status
     from padsum.operations.continuation import describe_continuation
     from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
-    if (problem := describe_problem(statuses)) is None:
+    if (problem := describe_recovery_cause(statuses)) is None:
         if find_leader_status(statuses) is None:
             print("The leader did not answer, but a majority of the coordinators follows it. Nothing was changed.")
         else:

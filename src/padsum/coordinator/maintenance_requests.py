@@ -3,6 +3,11 @@
 import msgspec
 
 from padsum.replication.messages import FetchBlob, FetchRecords, ForcePermit, Index, Request
+from padsum.transport.rpc import NotLeaderError
+
+
+class UnverifiedLogError(NotLeaderError):
+    """The leader has not executed the request, because too few hospitals have compared its log with their entries."""
 
 
 class GetReplicationStatus(Request, frozen=True):

@@ -183,8 +183,7 @@ class OperatorService:
         with contextlib.suppress(ReplicationError):
             await self.status_builder.recent_rounds.read_new_entries()
         # A deposed leader must not present its outdated figures as the leader's.
-        is_current = await self._replica.confirm_leadership() and not self._replica.may_be_superseded
-        term = self._get_term() if is_current else None
+        term = self._get_term() if await self._replica.confirm_leadership() else None
         return self.status_builder.build_status(term, include_links)
 
     async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
@@ -250,14 +249,14 @@ class OperatorService:
         return summary
 
     async def _confirm_term(self, allows_unverified_log: bool = False) -> LeaderTerm:
-        """Neither a deposed leader nor one whose log is contradicted or in doubt may answer as if it were current."""
+        """Neither a deposed leader nor one whose log is contradicted or unverified may answer as if it were current."""
         if (term := self._get_term()) is not None:
             try:
                 with contextlib.suppress(LeadershipLostError):
                     await term.confirm()
                     await self._replica.get_round_leadership().require_no_conflict()
-                    if not allows_unverified_log and (unverified_reason := self._replica.get_unverified_reason()):
-                        raise NotLeaderError(unverified_reason)
+                    if not allows_unverified_log:
+                        self._replica.require_verified_log()
                     return term
             except StorageUnavailableError as error:
                 raise NotLeaderError(str(error)) from None

@@ -22,12 +22,12 @@ from padsum.events import Observer
 from padsum.protocol import log
 from padsum.protocol.log import Body, Entry, LogState
 from padsum.replication.environment import Environment
-from padsum.replication.errors import DiskWriteError, ReplicationError, RestartRequestedError, StorageUnavailableError
+from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.context import RETRY_INTERVAL_S
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
-from padsum.replication.machine.recovery import Evidence, is_majority_restored
-from padsum.replication.messages import FetchBlob, FetchRecords, Lineage
+from padsum.replication.machine.recovery import Evidence
+from padsum.replication.messages import FetchBlob, FetchRecords, Lineage, ReplicationStatus
 from padsum.replication.pruning import release_shared_blobs
 from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
@@ -140,7 +140,6 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(self._wait_for_restart())
                 tasks.create_task(self._drain_rounds())
                 tasks.create_task(self._compare_witnesses())
-                tasks.create_task(self._clear_restore_mark())
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
@@ -198,14 +197,14 @@ class RoundReplica(Replica[Entry, LogState]):
 
     def get_unverified_reason(self) -> str | None:
         """Return why this replica's log may be an old one although nothing contradicts it."""
-        view = self._machine.view
-        return self._staleness.describe_wait(view) if self._staleness.is_pending(view) else None
+        return self._staleness.describe_wait() if self._staleness.is_pending(self._machine.view) else None
 
-    @property
-    def may_be_superseded(self) -> bool:
-        """Whether a forced recovery may have deposed this log's leader. A restored log is the operator's own choice."""
-        view = self._machine.view
-        return self._staleness.is_pending(view) and not is_majority_restored(view.replica_ids, view.reports)
+    def require_verified_log(self) -> None:
+        if reason := self.get_unverified_reason():
+            raise requests.UnverifiedLogError(reason)
+
+    def get_status(self) -> ReplicationStatus:
+        return replace(super().get_status(), unverified_reason=self.get_unverified_reason())
 
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
@@ -273,15 +272,14 @@ class RoundReplica(Replica[Entry, LogState]):
         return replace(
             lineage,
             is_blocked=self._staleness.is_pending(self._machine.view) or self.model_problem is not None,
-            is_restored=self._store.progress.is_restored,
-            verified_generation=self._staleness.verified_generation,
+            verified_generation=self._staleness.verified_number,
         )
 
     async def _collect_evidence(self, since: float) -> Evidence:
         return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
 
     def _get_conflict(self) -> str | None:
-        return self._get_veto() or self.get_unverified_reason() or self.model_problem
+        return self._get_veto() or self.model_problem
 
     def _get_veto(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
@@ -364,15 +362,6 @@ class RoundReplica(Replica[Entry, LogState]):
                 lambda: self._is_running and (self.leader_id is None or self.get_unverified_reason())
             )
             await self._witnesses.find_unknown_entries()
-            await asyncio.sleep(WITNESS_INTERVAL_S)
-
-    async def _clear_restore_mark(self) -> None:
-        store = self._store
-        while True:
-            await self._polled.wait_until(lambda: store.progress.is_restored and self._staleness.verified_generation)
-            with contextlib.suppress(DiskWriteError):
-                async with store.lock:
-                    await store.save_progress(is_restored=False)
             await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _drain_rounds(self) -> None:

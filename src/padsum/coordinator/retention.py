@@ -12,7 +12,6 @@ from padsum.errors import PadsumError
 from padsum.protocol.log import AggregatesPruned, JobArchived, RoundSaved
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import BlobUnavailableError
-from padsum.transport.rpc import NotLeaderError
 
 COMPLETION_INTERVAL_S = 5.0
 # Each attempt may replay a job's last aggregates, and those of a lost model never succeed.
@@ -24,8 +23,7 @@ logger = logging.getLogger(__name__)
 async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round_id: int) -> int:
     """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID."""
     await replica.get_round_leadership().confirm_term()
-    if unverified_reason := replica.get_unverified_reason():
-        raise NotLeaderError(unverified_reason)
+    replica.require_verified_log()
     # The costs of the latest job's rounds may be in models that the prune deletes.
     with contextlib.suppress(OSError, PadsumError):
         await archive.job_index.save_file(min_entry_count=1)

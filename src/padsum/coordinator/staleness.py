@@ -1,59 +1,52 @@
 """Decides whether a log that has passed as complete is current enough to answer operators from it.
 
-More than a minority of old disks can pass. The coordinators have a reason to suspect that if a majority was restored,
-or if they have restarted without one that may have taken part in a forced recovery meanwhile.
+Coordinators that all start from snapshots or empty disks see the same as after a power failure or at their first
+start. So each generation's log is unverified until a quorum of hospitals has compared it with their entries, unless
+an operator has accepted it by forcing that generation.
 """
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.witnesses import Witnesses
-from padsum.formatting import format_ids
 from padsum.replication.machine.context import View
-from padsum.replication.machine.recovery import FORCE_HINT, is_majority_restored
 from padsum.replication.messages import Generation
 
 
 class StalenessCheck:
     def __init__(self, witnesses: Witnesses) -> None:
-        # The latest generation whose log has passed, unless a later one has raised a doubt.
-        self.verified_generation = 0
         self._witnesses = witnesses
         self._generation: Generation | None = None
+        self._verified_generation: Generation | None = None
         # Hospitals may have seen another log after an earlier statement.
         self._min_answered_at = get_monotonic_time()
+
+    @property
+    def verified_number(self) -> int:
+        """The number of the generation of the last call of `is_pending` if its log has passed, or 0."""
+        return 0 if self._verified_generation is None else self._verified_generation.number
 
     def is_pending(self, view: View) -> bool:
         """Return whether the log of this replica's generation has not passed yet."""
         generation = view.own.generation
         if self._generation not in (None, generation):
-            self._min_answered_at = get_monotonic_time()
+            self._min_answered_at, self._verified_generation = get_monotonic_time(), None
         self._generation = generation
-        if generation is None or generation.number == self.verified_generation:
-            return False
-        self.verified_generation = generation.number if self._has_passed(view, generation) else 0
-        return not self.verified_generation
+        if generation is not None and self._verified_generation is None and self._has_passed(view, generation):
+            self._verified_generation = generation
+        return generation != self._verified_generation
 
     def _has_passed(self, view: View, generation: Generation) -> bool:
         numbers = {item.local.lineage.verified_generation for item in view.reports if item.generation == generation}
-        is_unanimous = len(generation.members) == len(view.replica_ids)
         return (
             generation.basis == "forced"
             or generation.number in numbers
-            or (generation.is_certain and (is_unanimous or any(numbers) or self.verified_generation > 0))
-            or not (_list_uncompared_ids(view) or is_majority_restored(view.replica_ids, view.reports))
             or self._witnesses.has_quorum(self._min_answered_at)
         )
 
-    def describe_wait(self, view: View) -> str:
-        # During an upgrade, a running hospital of an earlier release cannot present its entry.
-        hospitals = f"{self._witnesses.quorum_size} hospitals of this release"
-        if is_majority_restored(view.replica_ids, view.reports):
-            return f"waiting for {hospitals} to compare the restored log with theirs; {FORCE_HINT}"
-        absent = format_ids("coordinator", _list_uncompared_ids(view))
-        return f"waiting for {hospitals} or for {absent}, which may know a later log; {FORCE_HINT}"
-
-
-def _list_uncompared_ids(view: View) -> frozenset[int]:
-    """Return the replicas that have neither joined this generation nor been admitted to it."""
-    own, admissions = view.own, dict(view.own.admissions)
-    compared = [item for item in view.reports if item.generation == own.generation or item.admission_key in admissions]
-    return view.replica_ids - {report.replica_id for report in compared}
+    def describe_wait(self) -> str:
+        """During an upgrade, a running hospital of an earlier release cannot present its entry."""
+        count = self._witnesses.quorum_size
+        return (
+            f"waiting for {count} hospital{'s' * (count > 1)} of this release to compare the coordinators' log with "
+            "theirs; start or upgrade them. Only if they cannot return, `padsum recover` continues without them, ends "
+            "an unfinished job, and may lose the latest saved rounds"
+        )

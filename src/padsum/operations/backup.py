@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import warnings
 from collections import Counter
 from collections.abc import AsyncIterable, Collection
 from functools import partial
@@ -29,7 +30,7 @@ from padsum.operations.backup_files import (
     read_manifest,
     write_manifest,
 )
-from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
+from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient, find_leader_status
 from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import Entry, JobArchived, JobChanged, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
@@ -116,10 +117,11 @@ def require_complete_backup(manifest: BackupManifest) -> None:
         )
 
 
-async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int:
+async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int | None:
     """Prune the rounds older than `retention_days` that the backup holds. Call it right after `create_backup`.
 
-    Return the ID of the oldest round that the coordinators keep, or 0 if they keep all.
+    Return the ID of the oldest round that the coordinators keep, or 0 if they keep all. Return None instead of
+    waiting for the hospitals to compare the log; the next backup then prunes.
     """
     backup = BackupLog(backup_directory, config)
     require_complete_backup(backup.state)
@@ -128,6 +130,10 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
     round_id = await find_first_kept_round(entries, time.time(), retention_days * SECONDS_PER_DAY)
     async with OperatorClient(config, needs_leader=False) as client:
         await _require_same_log(client, backup_directory, backup.state)
+        leader = find_leader_status(await client.get_replica_statuses())
+        if leader is not None and leader.unverified_reason:
+            warnings.warn(f"nothing was pruned, because the leader is {leader.unverified_reason}", stacklevel=1)
+            return None
         return await prune_aggregates(client, round_id)
 
 

@@ -15,7 +15,7 @@ from padsum.config.nodes import OperatorConfig
 from padsum.config.site import read_site_settings
 from padsum.coordinator import requests
 from padsum.coordinator.lineage import build_entry_summary
-from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus
+from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus, UnverifiedLogError
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
@@ -36,6 +36,10 @@ from padsum.transport.tls import Identity, create_client_context
 STATUS_TIMEOUT_S = 3.0
 LEADER_TIMEOUT_S = 15.0
 GENERATION_TIMEOUT_S = 60.0
+# Hospitals that start together with the coordinators load their data sets before they connect.
+HOSPITAL_TIMEOUT_S = 60.0
+# Running hospitals connect within this time, which needs no warning.
+HOSPITAL_WARNING_DELAY_S = 3.0
 LEADER_RETRY_S = 0.25
 # A change waits for the active round to end.
 REQUEST_TIMEOUT_S = 120.0
@@ -71,6 +75,12 @@ def describe_problem(statuses: ReplicaStatuses) -> str | None:
             return status.waiting_for
     reasons = [status.waiting_for for status in statuses.values() if status.waiting_for]
     return max(reasons, key=len, default="the coordinators are electing a leader")
+
+
+def describe_recovery_cause(statuses: ReplicaStatuses) -> str | None:
+    """Return the wait that `padsum recover` would end: for a commit, or for the hospitals to compare the log."""
+    leader = find_leader_status(statuses)
+    return describe_problem(statuses) or (None if leader is None else leader.unverified_reason)
 
 
 def select_summary(summaries: Collection[requests.LogSummary]) -> requests.LogSummary:
@@ -110,7 +120,8 @@ class CoordinatorClient(RpcClient):
 class OperatorClient:
     """Use it as an asynchronous context manager, which applies the bundle's proxy or HTTPS_PROXY.
 
-    With `needs_leader=False`, queries that no leader answers go to the newest reachable log, with a warning.
+    With `needs_leader=False`, queries that no leader answers go to the newest reachable log, with a warning. They
+    do not wait for the hospitals either.
     """
 
     def __init__(self, config: OperatorConfig, *, needs_leader: bool = True) -> None:
@@ -188,6 +199,21 @@ class OperatorClient:
         return replies
 
     async def call_leader(self, request: object, reply_type: type[Reply], timeout_s: float | None = None) -> Reply:
+        """Call the leader, if need be once the hospitals have compared its log. `timeout_s` is for finding one."""
+        refused_at, has_warned = None, False
+        while True:
+            try:
+                return await self._send_to_leader(request, reply_type, timeout_s)
+            except UnverifiedLogError as error:
+                refused_at = refused_at or get_monotonic_time()
+                if (elapsed_s := get_monotonic_time() - refused_at) > HOSPITAL_TIMEOUT_S:
+                    raise NoLeaderError(f"nothing was changed in {HOSPITAL_TIMEOUT_S:g} s of {error}") from None
+                if elapsed_s > HOSPITAL_WARNING_DELAY_S and not has_warned:
+                    warnings.warn(f"for up to {HOSPITAL_TIMEOUT_S:g} s, {error}", stacklevel=1)
+                    has_warned = True
+            await asyncio.sleep(LEADER_RETRY_S)
+
+    async def _send_to_leader(self, request: object, reply_type: type[Reply], timeout_s: float | None = None) -> Reply:
         """Wait for a leader and call it. A request that may have been executed is repeated only if it is idempotent."""
         deadline = get_monotonic_time() + (timeout_s or LEADER_TIMEOUT_S)
         while True:
@@ -203,6 +229,8 @@ class OperatorClient:
                     # A query's reply grows with the model, and a change of the job waits for the active round.
                     is_long = isinstance(request, requests.LeaderQuery | JobRequest)
                     return await (client.transfer if is_long else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
+            except UnverifiedLogError:
+                raise
             except NotLeaderError as error:
                 problem = problem or str(error)
             except RpcUnavailableError as error:
@@ -242,12 +270,13 @@ class OperatorClient:
         return replace(summary, report=replace(report, local=replace(report.local, forked_positions=tuple(forked))))
 
     async def _query_log(self, query: requests.ArchiveQuery | GetLogPosition, reply_type: type[Reply]) -> Reply:
+        if self._needs_leader:
+            return await self.call_leader(query, reply_type)
         if self._fallback_id is None:
             try:
-                return await self.call_leader(query, reply_type)
-            except NoLeaderError as error:
-                if self._needs_leader:
-                    raise
+                return await self._send_to_leader(query, reply_type)
+            except (NoLeaderError, UnverifiedLogError) as error:
+                reason = f"the leader is {error}" if isinstance(error, UnverifiedLogError) else error
                 summary = _select_confirmed_summary((await self.get_log_summaries()).values())
                 self._fallback_id, lineage = summary.report.replica_id, summary.report.local.lineage
                 omission = (
@@ -257,7 +286,7 @@ class OperatorClient:
                 )
                 warnings.warn(
                     f"using the log of coordinator-{self._fallback_id}, which ends with round {summary.round_id} "
-                    f"and may lack later ones,{omission} because {error}",
+                    f"and may lack later ones,{omission} because {reason}",
                     stacklevel=1,
                 )
         client = self.coordinators[self._fallback_id]

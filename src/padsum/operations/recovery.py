@@ -137,7 +137,9 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
         is_forced = any(
             status.recovery_term > recovery_term for status in statuses.values() if status.leader_id is not None
         )
-        if any(status.is_forcing for status in statuses.values() if leader is None or status is leader):
+        # Any coordinator's permit can depose a leader whose log is unverified.
+        deciding = statuses.values() if leader is None or leader.unverified_reason else [leader]
+        if any(status.is_forcing for status in deciding):
             idle_since = now
         elif problem is None:
             if is_forced and (plan.discards_job or plan.kept.earlier_round_count is not None):

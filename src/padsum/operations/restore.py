@@ -60,7 +60,6 @@ async def restore_backup(
             await _copy_verified(backup, staging_directory, allows_incomplete_model)
             async with RoundStore(replica_directory) as store:
                 await store.reset_pruning()
-                await store.save_progress(is_restored=True)
                 await store.save_commit(LogPosition(backup.state.index, backup.state.entry_hash))
             # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
             with contextlib.suppress(FileNotFoundError):

@@ -46,8 +46,6 @@ class Generation(Struct, frozen=True):
     commit_index: int = 0
     # If `basis` is "forced", the first entry is dated no earlier, and so after each entry whose loss it accepts.
     min_wall_time: float = 0.0
-    # The proof that the log is complete needed no excluded voter, and no majority was restored from a backup.
-    is_certain: bool = True
 
     @property
     def number(self) -> int:
@@ -92,8 +90,6 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     missing: EntrySummary | None = None
     # Its application cannot continue from the log for another reason, which a forced recovery removes.
     is_blocked: bool = False
-    # The log is from a backup, and no witnesses have confirmed it since.
-    is_restored: bool = False
     # The generation whose log the application takes for the current one, or 0.
     verified_generation: int = 0
 
@@ -366,6 +362,8 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     # The term of the log's latest forced recovery, and whether another one may still take effect.
     recovery_term: int = 0
     is_forcing: bool = False
+    # Set while the log may be an old one, although nothing contradicts it.
+    unverified_reason: str | None = None
     # Set in the reply to an operator.
     wall_time: float | None = None
 

@@ -67,8 +67,6 @@ class Progress(Versioned, frozen=True):
     promised_generation: int = 0
     pruned_index: int = 0
     checkpoint: LogPosition = LogPosition()
-    # Set by a restore, until the application has found the log current.
-    is_restored: bool = False
 
 
 class CommitMarker(Versioned, frozen=True):

@@ -96,6 +96,8 @@ def _get_severity(status: FederationStatus, is_blocking: bool) -> Severity:
 def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
     if status.waiting_cause in ("replication", "leader"):
         yield Problem("critical", status.waiting_cause, status.waiting_for)
+    if reason := status.replication.unverified_reason:
+        yield Problem("warning", "unverified_log", "the log may be an old one, so job commands and prunes wait", reason)
     replicas = {f"coordinator-{replica.coordinator_id}": replica for replica in status.replication.replicas}
     for name, replica in replicas.items():
         if replica.state == "unreachable" and replica.problem:

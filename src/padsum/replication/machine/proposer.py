@@ -16,7 +16,6 @@ from padsum.replication.machine.recovery import (
     decide_recovery,
     find_force_problem,
     has_complete_log,
-    is_majority_restored,
     list_known_entries,
     skip_numbers,
 )
@@ -89,8 +88,7 @@ class Proposer:
             # An absent replica may know of a higher generation, which the others have forgotten.
             self.proposal, self._min_number = None, skip_numbers(proposal.number, fenced, evidence)
         elif has_waited or (decision == "quorum" and evidence.has_all_witnesses and not is_forced):
-            is_certain = is_certain and not is_majority_restored(view.replica_ids, fenced)
-            return replace(_build_generation(proposal, decision, fenced, evidence), is_certain=is_certain)
+            return _build_generation(proposal, decision, fenced, evidence)
         else:
             self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals")
         context.delay_retry(CollectEvidence.slot)

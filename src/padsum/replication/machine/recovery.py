@@ -110,10 +110,6 @@ def has_complete_log(replica_ids: Collection[int], writer_ids: Collection[int], 
     return len(writer_ids) - len(present) + min(untrusted_count, max_loss_count) < majority
 
 
-def is_majority_restored(replica_ids: Collection[int], reports: Sequence[Report]) -> bool:
-    return sum(report.local.lineage.is_restored for report in reports) >= get_majority(len(replica_ids))
-
-
 def decide_recovery(
     replica_ids: frozenset[int], reports: Sequence[Report], evidence: Evidence | None = None, *, is_forced: bool = False
 ) -> RecoveryBasis | RecoveryWait:
