@@ -25,12 +25,18 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     assert list_states(60.0)[4] != "silent"
 
 
-def test_paused_site_has_no_budget_problem_and_its_lifetime_epsilon_is_at_its_own_delta():
+def test_remaining_epsilon_is_at_the_sites_own_delta():
     leader, budget = create_leader(), BudgetReport(compute_cost_limit(32, 1e-7), 1e-7)
     leader.handle_hello(0, create_hello(is_confirmed=True), 0.0)
-    leader.handle_message(0, Status(0, "", False, abstention="paused", weight=0.35, budget=budget), 0.0)
-    hospital = describe_hospitals(leader, 0.0)[0]
-    assert (hospital.problem, hospital.remaining_epsilon) == ("", 32)
+    leader.handle_message(0, Status(0, "", False, budget=budget), 0.0)
+    assert describe_hospitals(leader, 0.0)[0].remaining_epsilon == 32
+
+
+def test_low_weight_is_no_problem_of_a_paused_site():
+    script = CheckingScript()
+    script.encoders[3].weight, script.hospitals[3]._get_abstention = 0.35, lambda _: "paused"
+    script.run_until(lambda: describe_hospitals(script.leader, script.now)[3].state == "paused")
+    assert not describe_hospitals(script.leader, script.now)[3].problem
 
 
 def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):
