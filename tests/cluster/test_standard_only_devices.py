@@ -5,6 +5,24 @@ from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum, start_cluster
 
 
+def read_draws(cluster, role):
+    texts = (path.read_text() for path in cluster.directory.glob(f"{role}-*/audit/*.jsonl"))
+    return [json.loads(line)["event"] for text in texts for line in text.split("\n")[:-1] if "enc_keys" in line]
+
+
+def count_delivered_bytes(cluster):
+    return sum(event["size_bytes"] * len(event["peer_ids"]) for event in read_draws(cluster, "key-server"))
+
+
+def add_key_totals(status):
+    return status.drawn_key_bytes + status.discarded_key_bytes + status.buffered_key_bytes + status.expired_key_bytes
+
+
+def count_destroyed_bytes(status):
+    """These pads were planned, but perhaps never drawn."""
+    return status.drawn_key_bytes - status.used_key_bytes
+
+
 def test_job_trains_on_standard_only_key_servers(tmp_path):
     with start_cluster(tmp_path, {"key": {"standard_only": True}}) as cluster:
         cluster.wait_for_rounds(3)
@@ -12,11 +30,25 @@ def test_job_trains_on_standard_only_key_servers(tmp_path):
         run_padsum("handover", cluster.directory)
         round_id = cluster.wait_for_rounds().version_round_id
         cluster.wait_for_rounds()
+        run_padsum("job", "pause", cluster.directory)
+        status = cluster.wait_for_status(
+            lambda status: (
+                0 <= add_key_totals(status) - count_delivered_bytes(cluster) <= count_destroyed_bytes(status)
+            ),
+            "the key totals add up",
+        )
+        print(
+            "DBG",
+            status.used_key_bytes,
+            status.drawn_key_bytes,
+            status.discarded_key_bytes,
+            status.buffered_key_bytes,
+            count_delivered_bytes(cluster),
+            run_padsum("status", cluster.directory),
+        )
+        assert status.discarded_key_bytes > status.used_key_bytes / status.saved_round_count
     # A snapshot of a hospital's memory holds its buffered key, so none of that may outlast a session.
-    lines = [
-        line for path in cluster.directory.glob("hospital-*/audit/*.jsonl") for line in path.read_text().splitlines()
-    ]
-    events = [json.loads(line)["event"] for line in lines if "enc_keys" in line]
+    events = read_draws(cluster, "hospital")
     request_times = [each for event in events if event["round_id"] >= round_id for each in event["pad_requested_at"]]
     assert min(request_times) > session_started_after
     assert list((cluster.directory / "hospital-0" / "data" / "seen-key-ids").glob("*.ids"))

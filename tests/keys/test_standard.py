@@ -565,3 +565,42 @@ async def test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds(device, 
     server = network.create_client(5, devices=(device.settings,))._sources_by_peer[0].endpoint
     monkeypatch.setattr(server, "_transfer_bytes", reply_late)
     assert await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is not None
+
+
+@pytest.mark.parametrize("cause", ["session", "restart", "expiry"])
+async def test_every_delivered_byte_is_in_one_total(standard_network, relay, monkeypatch, cause):
+    draw_keys, delivered_sizes = device_module.DeviceApi.draw_keys, []
+
+    async def record_draw(*arguments):
+        if (drawn := await draw_keys(*arguments)) is not None:
+            delivered_sizes.append(len(drawn.block.material))
+        return drawn
+
+    async def read_stocks():
+        """As in a stock report, the highest hospital asks for no link."""
+        return [await relay.clients[0].get_stock([1], 30), await relay.clients[1].get_stock([], 30)]
+
+    async def are_totals_complete():
+        stocks = await read_stocks()
+        counted_bytes = sum(stock.expired_bytes + stock.discarded_bytes + stock.buffered_bytes for stock in stocks)
+        is_full = all(stock.buffered_bytes > standard.PAD_MARGIN_FACTOR * PAD_BYTES for stock in stocks)
+        return is_full and counted_bytes + 2 * PAD_BYTES == sum(delivered_sizes)
+
+    async def has_lost_a_pad():
+        lost_sizes = [each.expired_bytes if cause == "expiry" else each.discarded_bytes for each in await read_stocks()]
+        return min(lost_sizes) > PAD_BYTES
+
+    monkeypatch.setattr(device_module.DeviceApi, "draw_keys", record_draw)
+    await relay.start_clients(standard_network)
+    await relay.run_round()
+    await wait_until_async(are_totals_complete)
+    assert not await has_lost_a_pad()
+    if cause == "session":
+        for key_client in relay.clients.values():
+            key_client.start_session()
+    elif cause == "restart":
+        await relay.start_clients(standard_network)
+    else:
+        relay.elapsed_s = 301
+    await wait_until_async(has_lost_a_pad)
+    await wait_until_async(are_totals_complete)

@@ -11,6 +11,7 @@ import msgspec
 
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys import client, endpoint, link
+from padsum.keys.totals import KeyTotals
 from padsum.keys.wire import split_key_ids
 from padsum.transport.tls import Address
 from tests.simulation.keys import Key
@@ -119,6 +120,6 @@ def patch_key_client(patch, generator):
     patch.setattr(endpoint, "find_proxy", lambda _: None)
     patch.setattr(client, "Endpoint", DeviceEndpoint)
     patch.setattr(client, "DeviceContexts", lambda _: SimpleNamespace(get_context=lambda _: None))
-    patch.setattr(client, "ExpiryTotal", lambda _: SimpleNamespace(expired_bytes=0, run=do_nothing))
+    patch.setattr(client, "KeyTotalsFile", lambda _: SimpleNamespace(totals=KeyTotals(), run=do_nothing))
     patch.setattr(client, "SeenKeyIds", lambda *_: seen_ids)
     patch.setattr(link, "secrets", SimpleNamespace(randbits=generator.getrandbits))

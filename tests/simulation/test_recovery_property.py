@@ -2,6 +2,7 @@ from typing import NamedTuple
 
 import pytest
 
+from padsum.keys.client import KeyClient
 from tests.simulation.devices import DeviceService
 from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import MIN_RATE_SHARE, RecoverySimulation
@@ -87,7 +88,7 @@ def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(monk
     assert HungLeaderSimulation(seed, **traits).run().counts["saved_rounds"] > 10
 
 
-def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch, caplog):
+def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch):
     """Such a device breaks the requirement "Held keys". That stalls the rounds, and breaks no other promise."""
     serve_call = DeviceService.serve_call
 
@@ -100,11 +101,18 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
             }
         return serve_call(self, machine, peer_id, call, request)
 
+    def record_problems(*arguments):
+        problems = list_problems(*arguments)
+        details.update(problem.detail for problem in problems)
+        return problems
+
+    list_problems, details = KeyClient.list_problems, set()
+    monkeypatch.setattr(KeyClient, "list_problems", record_problems)
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
     with pytest.raises(ViolationError, match=r"^recovery: no round is saved .*key shortage"):
         simulation.run(lambda _: run_until(simulation, lambda: simulation.timeline.now >= 60.0, 61.0))
-    assert "dec_keys returned status=400" in caplog.text
+    assert any("dec_keys returned status=400" in detail for detail in details)
 
 
 @pytest.mark.parametrize("name", STALLS)

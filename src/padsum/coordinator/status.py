@@ -107,6 +107,9 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     epsilon: float | None = None
     is_job_finished: bool = False
     expired_key_bytes: int = 0
+    # Device key that hospitals have drawn ahead of the rounds: destroyed outside any pad, and still waiting.
+    discarded_key_bytes: int = 0
+    buffered_key_bytes: int = 0
     active_rounds: tuple[ActiveRound, ...] = ()
     # log2 of the prime of the last round that this leader has run.
     field_bits: float | None = None

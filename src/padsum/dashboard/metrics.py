@@ -85,6 +85,8 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_gauge("job_running", "1 while a job is running and has rounds left.", is_running)
     yield _create_labelled_gauge("waiting", "1 for what the next round waits for.", "cause", {status.waiting_cause: 1})
     yield _create_counter("key_expired_bytes", "Expired key that the hospitals have counted.", status.expired_key_bytes)
+    yield _create_counter("key_discarded_bytes", "Device key destroyed outside any pad.", status.discarded_key_bytes)
+    yield _create_gauge("key_buffered_bytes", "Device key that awaits a round.", status.buffered_key_bytes)
     states = Counter(hospital.state for hospital in status.hospitals)
     yield _create_labelled_gauge("hospitals", "Hospitals in each state.", "state", states)
     yield _create_labelled_gauge(

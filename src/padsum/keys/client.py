@@ -15,7 +15,6 @@ from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys.batch import BatchSource
 from padsum.keys.device import get_call_path
 from padsum.keys.endpoint import Endpoint, is_task_running
-from padsum.keys.expiry_total import ExpiryTotal
 from padsum.keys.health import HealthTests
 from padsum.keys.link import BufferedLink
 from padsum.keys.repeat_guard import RepeatGuard
@@ -24,6 +23,7 @@ from padsum.keys.socket_endpoint import SocketEndpoint
 from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
+from padsum.keys.totals import KeyTotalsFile
 from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, KeyServerHealth
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
@@ -79,8 +79,8 @@ class KeyClient:
         self._buffered_links: dict[int, BufferedLink] = {}
         self._forwarded_at = math.inf
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
-        # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
-        self._expiry_total = ExpiryTotal(data_directory)
+        self._totals_file = KeyTotalsFile(data_directory)
+        self._totals = self._totals_file.totals
 
     @property
     def stock_lifetime_s(self) -> float:
@@ -97,7 +97,7 @@ class KeyClient:
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         """Fill the buffers, and pass reports for the leader to `send` while `is_connected()`, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._expiry_total.run())
+            tasks.create_task(self._totals_file.run())
             await self._poll_sources(send, is_connected)
 
     async def _poll_sources(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
@@ -201,16 +201,19 @@ class KeyClient:
                 indexes = np.array(group)
                 stock_bytes[indexes], rates[indexes] = stock.stock_bytes, stock.rates
                 outgoing_bytes[indexes] = np.nan if stock.outgoing_bytes is None else stock.outgoing_bytes
-                self._expiry_total.expired_bytes += stock.expired_bytes
+                self._totals.expired_bytes += stock.expired_bytes
         self._push_roster()
         indexes = np.asarray(peer_ids, np.intp)
         failed_ids = [key for source, ids in self._peer_ids_by_source.items() for key in source.list_failed_peers(ids)]
+        buffered_bytes = sum(link.count_outgoing_bytes(-math.inf, 0.0) for link in self._buffered_links.values())
         return LinkStock(
             stock_bytes[indexes],
             rates[indexes],
-            self._expiry_total.expired_bytes,
+            self._totals.expired_bytes,
             tuple(sorted(failed_ids)),
             outgoing_bytes[indexes] if self._buffered_links else None,
+            self._totals.unused_bytes - buffered_bytes,
+            buffered_bytes,
         )
 
     async def close(self) -> None:
@@ -283,7 +286,14 @@ class KeyClient:
                 else RepeatGuard()
             )
             source = StandardSource(
-                self._hospital_id, endpoint, device, self._demand, self._health_tests, self._open_seen_ids(), guard
+                self._hospital_id,
+                endpoint,
+                device,
+                self._demand,
+                self._health_tests,
+                self._open_seen_ids(),
+                guard,
+                self._totals,
             )
         else:
             source = BatchSource(endpoint, self._health_tests)

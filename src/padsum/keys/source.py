@@ -16,7 +16,8 @@ class Stock(NamedTuple):
 
     stock_bytes: NDArray[np.int64]
     rates: NDArray[np.float64]
-    expired_bytes: int
+    # In a key server's pools, since the last call.
+    expired_bytes: int = 0
     # As in LinkStock.
     outgoing_bytes: NDArray[np.float64] | None = None
 

@@ -25,6 +25,7 @@ from padsum.keys.refill_timer import DRAW_INTERVAL_S, HiddenStock, RefillTimer
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Demand, Stock
+from padsum.keys.totals import KeyTotals
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import KeyProblemCause
 
@@ -76,6 +77,7 @@ class StandardSource:
         health_tests: HealthTests,
         seen_ids: SeenKeyIds,
         guard: RepeatGuard,
+        totals: KeyTotals,
     ) -> None:
         self.endpoint = endpoint
         # Whether a link is filling an empty buffer, for which rounds may be waiting.
@@ -88,13 +90,14 @@ class StandardSource:
         self._health_tests = health_tests
         self._seen_ids = seen_ids
         self._guard = guard
+        self._totals = totals
         self._remaining_lifetime_s = device.remaining_lifetime_s
         self._peers: dict[int, _Peer] = {}
         # The time and size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()
         self._usage_bytes = 0.0
         self._can_record_ids = True
-        self._generating_count = self._expired_bytes = 0
+        self._generating_count = 0
 
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
         """Return the links to `peer_ids`, and destroy the key of all others."""
@@ -130,6 +133,7 @@ class StandardSource:
                     self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer.peer_id, "pad")
             except UnhealthyKeyError as error:
                 self._quarantine_link(peer, "pad", str(error))
+        self._totals.unused_bytes -= size_bytes * len(pads)
         return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
@@ -160,8 +164,7 @@ class StandardSource:
         else:
             pool_bytes -= MAC_KEY_BYTES
         pool_bytes = np.maximum(pool_bytes, 0)
-        expired_bytes, self._expired_bytes = self._expired_bytes, 0
-        return Stock(pool_bytes.sum(axis=1), rates, expired_bytes, pool_bytes[:, 0].astype(np.float64))
+        return Stock(pool_bytes.sum(axis=1), rates, outgoing_bytes=pool_bytes[:, 0].astype(np.float64))
 
     def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
         """Buffered key is usable while the device is unreachable."""
@@ -191,7 +194,9 @@ class StandardSource:
         self._wake_idle_links(now)
         for peer in self._peers.values():
             link = peer.link
-            self._expired_bytes += link.expire_keys(now)
+            expired_bytes = link.expire_keys(now)
+            self._totals.expired_bytes += expired_bytes
+            self._totals.unused_bytes -= expired_bytes
             link.is_accepting = is_usable and peer.status is not None and now >= peer.refused_until
             if link.received_offers:
                 self.start_fetch(peer.peer_id)
@@ -361,7 +366,10 @@ class StandardSource:
         if (drawn := await self._api.draw_keys(peer.peer_id, key_count, key_bytes, status)) is None:
             return False
         peer.timer.record_draw(len(drawn.block.material))
-        if not await self._admit_blocks(peer, "enc_keys", [drawn.block]):
+        is_admitted = await self._admit_blocks(peer, "enc_keys", [drawn.block])
+        # Only now, or the block would count as discarded while its IDs are being recorded.
+        self._totals.unused_bytes += len(drawn.block.material)
+        if not is_admitted:
             return False
         peer.link.add_drawn_keys(*drawn)
         peer.has_drawn = True

@@ -252,6 +252,8 @@ class StockReport(BaseMessage, frozen=True):
     expired_bytes: int = 0
     failed_peer_ids: PeerIds = ()
     outgoing_bytes: bytes = b""
+    discarded_bytes: int = 0
+    buffered_bytes: int = 0
 
 
 class Refusal(BaseMessage, frozen=True):

@@ -25,6 +25,8 @@ def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, st
         stock.expired_bytes,
         stock.failed_peer_ids,
         outgoing_data,
+        stock.discarded_bytes,
+        stock.buffered_bytes,
     )
 
 

@@ -34,13 +34,16 @@ class LinkStock(NamedTuple):
 
     stock_bytes: Floats
     rates: Floats
-    # The total since the hospital's start.
+    # The hospital's stored total.
     expired_bytes: int = 0
     # All links, requested or not, on which this end gets no key.
     failed_peer_ids: tuple[int, ...] = ()
     # The part of `stock_bytes` that only this end can send; only the peer can send the rest. NaN where both directions
     # share one pool, and None if they do on all links.
     outgoing_bytes: Floats | None = None
+    # Of the key that this end has drawn ahead of the rounds: the total destroyed outside a pad, and what remains.
+    discarded_bytes: int = 0
+    buffered_bytes: int = 0
 
 
 class _SavedLinks(msgspec.Struct, frozen=True, array_like=True):

@@ -28,7 +28,7 @@ def test_expired_key_accumulates_across_reconnections_and_restarts():
         leader.handle_hello(hospital_id, create_hello(boot_index, is_confirmed=True), 0.0)
         leader.handle_message(hospital_id, StockReport((), 1, b"", b"", expired_bytes), 0.0)
         leader.handle_disconnect(hospital_id, 0.0)
-        totals.append(leader.sessions.expired_key_bytes)
+        totals.append(leader.sessions.key_totals.expired_bytes)
     assert totals == [100, 150, 150, 200]
 
 

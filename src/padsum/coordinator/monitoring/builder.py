@@ -151,7 +151,9 @@ def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: 
         job=progress,
         epsilon=compute_epsilon(job_cost, privacy.delta) if progress and privacy.enabled else None,
         is_job_finished=model is not None and model.is_finished,
-        expired_key_bytes=leader.sessions.expired_key_bytes,
+        expired_key_bytes=leader.sessions.key_totals.expired_bytes,
+        discarded_key_bytes=leader.sessions.key_totals.discarded_bytes,
+        buffered_key_bytes=leader.sessions.key_totals.buffered_bytes,
         active_rounds=tuple(
             ActiveRound(
                 round_id,

@@ -36,6 +36,8 @@ def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         "Key",
         f"{format_bytes(status.used_key_bytes)} used, {format_bytes(status.drawn_key_bytes - status.used_key_bytes)} "
         "destroyed"
+        + (f", {format_bytes(status.discarded_key_bytes)} discarded" if status.discarded_key_bytes else "")
+        + (f", {format_bytes(status.buffered_key_bytes)} buffered" if status.buffered_key_bytes else "")
         + (f"; at least {format_bytes(status.expired_key_bytes)} expired" if status.expired_key_bytes else "")
         + (f"; field of {status.field_bits:.1f} bits" if status.field_bits else ""),
     )

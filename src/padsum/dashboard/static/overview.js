@@ -115,6 +115,8 @@ export function renderFigures(snapshot, jobHistory) {
   renderInto("federation", status.federation_name);
   renderInto("policy", `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · roster version ${status.roster_version}`);
   const age = status.model_age_s === null ? "" : ` · model changed ${formatDuration(status.model_age_s)} ago`;
+  const deviceKey = ["discarded", "buffered"].filter((name) => status[`${name}_key_bytes`])
+    .map((name) => ` · ${formatBytes(status[`${name}_key_bytes`])} ${name}`).join("");
   const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
   const figures = [
     ...listJobFigures(snapshot),
@@ -123,7 +125,7 @@ export function renderFigures(snapshot, jobHistory) {
     ...listRateFigures(snapshot, jobHistory),
     ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
     ["Key per update, all jobs", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
-    ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${expired}`],
+    ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${deviceKey}${expired}`],
   ];
   renderInto("figures", ...figures.map(([name, value, detail]) => createElement(
     "div", {}, createElement("dt", {}, name), createElement("dd", { class: "value" }, ...[value].flat()), createElement("dd", { class: "detail" }, detail),

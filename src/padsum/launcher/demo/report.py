@@ -72,7 +72,7 @@ def build_report(
         is_synthetic=is_synthetic,
         hospitals=len(status.hospitals),
         mean_participants=status.update_count / status.saved_round_count,
-        key_bytes_per_round=status.drawn_key_bytes / status.saved_round_count,
+        key_bytes_per_round=(status.drawn_key_bytes + status.discarded_key_bytes) / status.saved_round_count,
         initial_key_age_s=initial_key_age_s,
         training_s=training_s,
         policy=status.policy,

@@ -9,6 +9,7 @@ import numpy as np
 
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.leader.key_totals import ReportedKeyTotals
 from padsum.protocol.leader.latency import MIN_STRAGGLER_TIMEOUT_S
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
@@ -56,7 +57,7 @@ class Session:
 
 class Sessions:
     def __init__(self, state: LogState, policy: Policy, settings: RoundSettings) -> None:
-        self.expired_key_bytes = 0
+        self.key_totals = ReportedKeyTotals()
         self.stock_lifetime_s = settings.stock_lifetime_s
         # What each hospital last reported, also after its session has ended.
         self.abstentions: dict[int, Abstention | None] = {}
@@ -66,8 +67,6 @@ class Sessions:
         self._policy = policy
         self._settings = settings
         self._sessions: dict[int, Session] = {}
-        # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
-        self._expiry_reports: dict[int, int] = {}
         self._pending_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
         self._key_lifetimes: KeyLifetimes | None = None
@@ -117,11 +116,6 @@ class Sessions:
             self._receiving_until[hospital_id] = now + 2 * self.heartbeat_interval_s + MIN_STRAGGLER_TIMEOUT_S
         else:
             self._receiving_until.pop(hospital_id, None)
-
-    def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
-        """`expired_bytes` is the hospital's stored total, which a crash can lower. The sum never decreases."""
-        self.expired_key_bytes += max(expired_bytes - self._expiry_reports.get(hospital_id, 0), 0)
-        self._expiry_reports[hospital_id] = expired_bytes
 
     def remove_session(self, hospital_id: int) -> bool:
         self._pending_hellos.pop(hospital_id, None)
