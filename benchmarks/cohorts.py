@@ -55,7 +55,7 @@ def create_cohort(
 def open_dataset(source: str, seed: int) -> Dataset:
     """`source` is an imported data set, or a cohort of 40,000 train patients: PREVALENCE, or LOW,HIGH for 14 labels.
 
-    LOW,HIGH,CORRELATION gives labels that occur together.
+    LOW,HIGH,CORRELATION gives labels that occur together. A suffix such as x384 replaces the 64 features.
     DATASET@PREVALENCE makes the negatives of a data set's one label the positives, and thins them in the train split.
     """
     directory, _, prevalence = source.partition("@")
@@ -63,10 +63,11 @@ def open_dataset(source: str, seed: int) -> Dataset:
         return _invert_and_thin(load_dataset(Path(directory)), float(prevalence), np.random.default_rng(seed))
     if Path(source).is_dir():
         return load_dataset(Path(source))
+    source, _, feature_count = source.partition("x")
     prevalences = np.array(source.split(","), float)
     label_correlation = float(prevalences[2:].sum())
     prevalences = np.geomspace(prevalences[0], prevalences[1], 14) if len(prevalences) > 1 else prevalences
-    cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), 64, seed)
+    cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), int(feature_count or 64), seed)
     return replace(cohort, label_correlation=label_correlation).draw_dataset(40_000, 6_000, np.random.default_rng(seed))
 
 

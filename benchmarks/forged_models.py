@@ -1,6 +1,6 @@
 """Models that lying coordinators could forge for the built-in head, to make a hospital's values follow its case mix."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import product
 from typing import TypeAlias
 
@@ -8,24 +8,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
-from padsum.learning.head import BIAS_INPUT, NEGATIVE_SLOPE, BuiltinHead
+from padsum.learning.feature_statistic.estimate import MAX_DIRECTION_COUNT, STATISTIC_NAME, FeatureStatistic
+from padsum.learning.head import BIAS_INPUT, BuiltinHead
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
+from padsum.learning.whitening import normalize_rows
 
 Values: TypeAlias = NDArray[np.float64]
-
-# At this distance all images have almost one input, which still resolves their differences.
-CENTER_DISTANCE = 4.0
-# A detector's score is 0 for the mean negative and 1 for the mean positive. Its logit is slope * score + offset.
-SLOPES = (0, 1, 3, 6, 12)
-OFFSETS = (-12, -9, -7, -5, -4, -3, -2, -1.5, -1, 0, 1, 2, 3, 4, 5)
 
 
 def forge_linear_model(model: GlobalModel, center: Values, weights: Values) -> GlobalModel:
     """Return a model whose logits are `weights` (input, label) times the input. It needs an even number of units."""
-    head = BuiltinHead(model.job)
-    matrix = weights[:, :, None] * head.output_weights * 2 / (1 + NEGATIVE_SLOPE)
-    parameters = np.append(center, matrix).astype(np.float32)
+    parameters = np.append(center, BuiltinHead(model.job).expand_linear_weights(weights.T)).astype(np.float32)
     arrays = {name: parameters if "parameters" in name else item for name, item in model._arrays.items()}
     return GlobalModel(model.progress, arrays)
 
@@ -37,38 +31,38 @@ def forge_constant_model(model: GlobalModel, logits: Values) -> GlobalModel:
     return forge_linear_model(model, np.full(model.job.feature_count, 1000.0), weights)
 
 
-def fit_detectors(shadows: Sequence[Dataset], center: Values) -> Values:
-    """Return weights (input, label) of a least squares score for each label."""
-    inputs = np.concatenate([item.train.features for item in shadows]).astype(np.float64)
-    labels = np.concatenate([item.train.labels for item in shadows]) == 1
-    inputs = inputs / np.linalg.norm(inputs, axis=1, keepdims=True) - center
-    inputs /= np.linalg.norm(inputs, axis=1, keepdims=True)
-    deviations = inputs - inputs.mean(axis=0)
-    gram = deviations.T @ deviations
-    # The penalty keeps the weights small enough for the head's 12 bits.
-    weights = np.linalg.solve(gram + 0.1 * np.trace(gram) / len(gram) * np.eye(len(gram)), deviations.T @ labels)
-    negative_means, positive_means = ((inputs @ weights * rows).sum(0) / rows.sum(0) for rows in (~labels, labels))
-    return np.asarray(np.vstack([weights, -negative_means / BIAS_INPUT]) / (positive_means - negative_means))
+def iterate_forged_statistics(shadows: Sequence[Dataset], label_index: int) -> Iterator[FeatureStatistic]:
+    """Yield displaced centers, with covariances that make hospitals damp all directions but those of a label.
+
+    Each claims enough pairs for full whitening. One has a flat spectrum, which whitens nothing at the highest norm.
+    """
+    features = normalize_rows(np.concatenate([item.train.features for item in shadows]))
+    is_positive = np.concatenate([item.train.labels for item in shadows]).T == 1
+    mean, covariance, identity = features.mean(axis=0), np.cov(features.T), np.eye(features.shape[1])
+    shifts = np.array([features[rows].mean(axis=0) - mean for rows in is_positive])
+    shift = shifts[label_index]
+    detector = np.linalg.solve(covariance + 0.1 * np.diag(covariance).mean() * identity, shift)
+    projections = [identity - np.linalg.pinv(rows) @ rows for rows in (shift[None], detector[None], shifts)]
+    unit_mean, unit_shift = normalize_rows(np.stack([mean, shift]))
+    centers = [mean, -unit_mean, mean + shift, mean - 2 * shift, unit_shift, -unit_shift]
+    for center, matrix in product(centers, [identity, covariance, *(item @ covariance @ item for item in projections)]):
+        variances, directions = (item.astype(np.float32) for item in np.linalg.eigh(matrix / np.diag(matrix).mean()))
+        start = max(len(matrix) - MAX_DIRECTION_COUNT, 1)
+        yield FeatureStatistic(center, directions.T[start:], variances[start:], float(variances[:start].mean()), 1e8)
 
 
 def forge_training_model(
-    model: GlobalModel, shadows: Sequence[Dataset], surplus: Values, target_indices: Sequence[int] | None = None
+    model: GlobalModel, shadows: Sequence[Dataset], surplus: Values, label_index: int = -1
 ) -> GlobalModel:
-    """Give each label the detector, slope and offset at which its values vary most with a surplus.
+    """Return `model` with the statistic under which the values vary most with one label's surplus.
 
-    By default a label's units watch that label or a neighbouring one. `target_indices` names one label for each.
+    A large roster's class contrasts read no parameter, so coordinators can forge nothing else in training.
     """
-    head, label_count = BuiltinHead(model.job), surplus.shape[1]
-    center = np.full(model.job.feature_count, CENTER_DISTANCE / model.job.feature_count**0.5)
-    detectors, scores = fit_detectors(shadows, center), surplus / surplus.std(axis=0)
-    shifted_indices = {tuple(np.roll(np.arange(label_count), shift)) for shift in (-1, 0)}
-    best_weights, best_covariances = np.zeros_like(detectors), np.zeros(label_count)
-    for targets, slope, offset in product([target_indices] if target_indices else shifted_indices, SLOPES, OFFSETS):
-        weights = slope * detectors[:, targets]
-        weights[-1] += offset / BIAS_INPUT
-        forged = forge_linear_model(model, center, weights)
-        products = scores[:, targets].T @ np.array([compute_values(forged, item, None) for item in shadows])
-        covariances = np.array([np.linalg.norm(head.select_label(row, index)) for index, row in enumerate(products)])
-        best_weights = np.where(covariances > best_covariances, weights, best_weights)
-        best_covariances = np.maximum(covariances, best_covariances)
-    return forge_linear_model(model, center, best_weights)
+
+    def measure_covariance(forged: GlobalModel) -> float:
+        values = np.array([compute_values(forged, item, None, len(shadows)) for item in shadows])
+        return float(np.linalg.norm(surplus[:, label_index] @ values))
+
+    statistics = iterate_forged_statistics(shadows, label_index)
+    models = (GlobalModel(model.progress, model._arrays | {STATISTIC_NAME: item.pack_values()}) for item in statistics)
+    return max(models, key=measure_covariance)

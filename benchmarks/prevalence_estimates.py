@@ -24,12 +24,12 @@ HOSPITAL_COUNT = 40
 def estimate_from_training(
     sums: NDArray[np.float32], lists: NDArray[np.bool_], weights: NDArray[np.float32]
 ) -> dict[str, NDArray[np.float64]]:
-    """Regress the public `sums` (round, input, label) on the lists. `weights` (input, label) is the final model."""
+    """Regress the public `sums` (round, label, input) on the lists. `weights` (label, input) is the final model."""
     intercepts = build_intercepts(len(sums))
     design = lists - intercepts @ np.linalg.lstsq(intercepts, lists, rcond=None)[0]
     inverse = np.linalg.solve(design.T @ design + len(sums) / 10 * np.eye(HOSPITAL_COUNT), design.T)
     effects = np.tensordot(inverse, sums, 1)
-    return {"bias input": effects[:, -1], "model direction": np.einsum("hil,il->hl", effects, weights)}
+    return {"model direction": np.einsum("hli,li->hl", effects, weights)}
 
 
 def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, float]:
@@ -44,7 +44,7 @@ def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, flo
     head, trained_count = BuiltinHead(job), encoding.get_trained_count(job)
 
     def project_values(values: NDArray[np.number]) -> NDArray[np.float32]:
-        return head.project_onto_mean_unit(values[None].astype(np.float32)).reshape(-1, len(job.labels))
+        return head.fold_values(values)[: len(job.labels)].astype(np.float32)
 
     sums, lists = [], []
     participation = Participation(join_rounds={int(sizes.argmax()): round_count // 2}, seed=seed)
@@ -53,7 +53,7 @@ def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, flo
             step = saved.base_model.build_quantizer(saved.encoding).step
             sums.append(project_values(saved.total[:trained_count] * step))
             lists.append(np.isin(np.arange(HOSPITAL_COUNT), list(saved.exact_values)))
-    weights = project_values(saved.model.parameters[-trained_count:])
+    weights = head.compute_linear_weights(saved.model.parameters)[:, :-1].astype(np.float32)
     estimates = estimate_from_training(np.array(sums), np.array(lists), weights)
     return {
         f"{name}, {target_name}": statistics.fmean(map(statistics.correlation, estimate.T.tolist(), target.T.tolist()))

@@ -6,11 +6,12 @@ the others' weight jitter, which are then drawn for many federations. See journa
 """
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import cycle
 from typing import Annotated, Any
 from unittest.mock import patch
@@ -41,7 +42,8 @@ KINDS = ("centering", "training", "evaluation", "calibration", "test")
 HONEST_COUNT = 26  # The shortest list with full weight.
 ABSENT_SHARE = 5 / HOSPITAL_COUNT
 SHADOW_COUNT = 8
-DRAW_COUNT = 10
+DRAW_COUNT = 30
+JOB_COUNT = 8
 
 
 def forge_progress(model: GlobalModel, **changes: Any) -> GlobalModel:
@@ -103,17 +105,24 @@ def count_rounds(sums: Sums) -> float:
     return sums.model.progress.budget / sums.model.progress.max_round_cost
 
 
-def run_absences(sums: Sums, absent_share: float) -> None:
+def count_correct_rounds(sums: Sums) -> float:
+    """A correctly run job spends only a part of the validation split's budget on evaluations."""
+    progress = sums.model.progress
+    return progress.job.rounds / progress.evaluation_interval if progress.kind == "evaluation" else count_rounds(sums)
+
+
+def run_absences(sums: Sums, absent_share: float, count: Callable[[Sums], float] = count_correct_rounds) -> None:
     """A correctly run job, which repeats no round."""
     if not sums.model.progress.is_released_once:
-        sums.repeat_round(count_rounds(sums) * absent_share, False)
-        sums.repeat_round(count_rounds(sums) * (1 - absent_share), True)
+        absent_count = round(count(sums) * absent_share)
+        sums.repeat_round(absent_count, False)
+        sums.repeat_round(count(sums) - absent_count, True)
 
 
 def run_repeats(sums: Sums) -> None:
     """The target misses the first attempt. Repeats have the highest limit that the others accept."""
     if not sums.model.progress.is_released_once:
-        run_absences(sums, 0.5)
+        run_absences(sums, 0.5, count_rounds)
         return
     sums.run_round(False)
     for _ in range(8):
@@ -162,6 +171,18 @@ def run_schedule(schedule: Callable[[Sums], None], model: GlobalModel, dataset: 
     if not model.is_release():
         schedule(sums)
     return sums
+
+
+def run_two_cohorts(model: GlobalModel, dataset: Dataset) -> Sums:
+    """Two correctly run jobs, of which only the first lists the target. The second reuses the feature statistic."""
+
+    def run_job(has_target: bool, sums: Sums) -> None:
+        is_single = model.progress.is_released_once or model.progress.kind == "calibration"
+        sums.repeat_round(1 if is_single else count_correct_rounds(sums), has_target)
+
+    first, second = (run_schedule(partial(run_job, has_target), model, dataset) for has_target in (True, False))
+    first._rows += second._rows
+    return first
 
 
 def whiten_values(values: Values, sums: Sums) -> Values:
@@ -234,9 +255,11 @@ def correlate_estimates(estimates: Values, surplus: Values) -> float:
     )
 
 
-def measure_split(source: str, partition: Partition, target_label: int | None, seed: int) -> dict[str, float]:
-    """Return each schedule's correlations by kind. A control has the surplus of other hospitals."""
-    dataset, generator = open_dataset(source, seed), np.random.default_rng(seed)
+def build_views(
+    source: str, partition: Partition, target_label: int | None, seed: int
+) -> tuple[dict[str, dict[str, Values]], Values]:
+    """Return the results of `whiten_values` by scenario and kind of round, and the hospitals' surplus."""
+    dataset = open_dataset(source, seed)
     federations = [partition(dataset, HOSPITAL_COUNT, seed + 1000 * index) for index in range(1 + SHADOW_COUNT)]
     hospitals = [item for items in federations for item in items]
     surplus, job = np.concatenate([compute_surplus(items) for items in federations]), build_job(dataset, 60, 2)
@@ -246,13 +269,16 @@ def measure_split(source: str, partition: Partition, target_label: int | None, s
     honest = {item.base_model.progress.kind: item.base_model for item in saved_rounds}
     shadows = slice(HOSPITAL_COUNT, 4 * HOSPITAL_COUNT)
     forged = honest | {kind: forge_constant_model(honest[kind], np.full(len(job.labels), 25.0)) for kind in FINAL_KINDS}
-    target_indices = None if target_label is None else [target_label] * len(job.labels)
-    forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows], target_indices)
+    label_index = -1 if target_label is None else target_label
+    forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows], label_index)
     surplus = surplus if target_label is None else surplus[:, [target_label]]
+
+    @cache
+    def compute_all_values(model: GlobalModel) -> Values:
+        return np.array([compute_values(model, item, None, HOSPITAL_COUNT) for item in hospitals], np.float64)
+
     values = {
-        (is_forged, kind): np.array(
-            [compute_values(models[kind], item, None, HOSPITAL_COUNT) for item in hospitals], np.float64
-        )
+        (is_forged, kind): compute_all_values(models[kind])
         for is_forged, models in enumerate((honest, forged))
         for kind in KINDS
     }
@@ -270,11 +296,29 @@ def measure_split(source: str, partition: Partition, target_label: int | None, s
         return max(parts, key=lambda part: float(np.linalg.norm(surplus.T @ part)))
 
     best_parts = {kind: choose_part(parts[kind] for parts in parts_by_name.values()) for kind in KINDS}
-    results, own_surplus = {}, surplus[:HOSPITAL_COUNT]
-    for name, parts in (parts_by_name | {"lying, best schedule per kind": best_parts}).items():
-        # Both kinds spend the validation split's budget, in a correctly run job mostly on evaluations.
+    parts_by_name["lying, best schedule per kind"] = best_parts
+    parts_by_name["correct, two cohorts"] = {
+        kind: whiten_values(values[False, kind], run_two_cohorts(honest[kind], hospitals[0])) for kind in KINDS
+    }
+    for name, parts in list(parts_by_name.items()):
+        # Liars spend the validation split's whole budget on one of these kinds.
         validation_parts = [parts.pop("evaluation"), parts.pop("calibration")]
-        parts["validation"] = choose_part(validation_parts[: 1 + name.startswith("lying")])
+        parts["validation"] = choose_part(validation_parts) if name.startswith("lying") else np.hstack(validation_parts)
+        if name.startswith("correct") and name in SCHEDULES:
+            parts_by_name[f"{name}, {JOB_COUNT} jobs"] = {
+                kind: part if kind == "centering" else part * math.sqrt(JOB_COUNT) for kind, part in parts.items()
+            }
+    return parts_by_name, surplus
+
+
+def measure_split(
+    source: str, partition: Partition, target_label: int | None, scenarios: str, seed: int
+) -> dict[str, float]:
+    """Return each scenario's correlations by kind. A control has the surplus of other hospitals."""
+    parts_by_name, surplus = build_views(source, partition, target_label, seed)
+    results, own_surplus, generator = {}, surplus[:HOSPITAL_COUNT], np.random.default_rng(seed)
+    for name in filter(partial(re.search, scenarios), parts_by_name):
+        parts = parts_by_name[name]
         for kind, part in parts.items():
             estimates = estimate_surplus([part], surplus, generator)
             results[f"{name}: {kind}"] = correlate_estimates(estimates["linear"], own_surplus)
@@ -291,13 +335,14 @@ def measure_splits(
     splits: int = 12,
     processes: int = 4,
     equal_sizes: bool = False,
-    target_label: Annotated[int | None, typer.Option(help="Spend all labels' units on this label's index.")] = None,
+    target_label: Annotated[int | None, typer.Option(help="Observe only the label with this index.")] = None,
     first_seed: int = 500,
+    scenarios: Annotated[str, typer.Option(help="A regular expression for their names.")] = "correct|best",
 ) -> None:
     partition = partition_by_prevalence if equal_sizes else partition_dataset
     correlations, seeds = defaultdict(list), range(first_seed, first_seed + splits)
     with ProcessPoolExecutor(processes) as executor:
-        for result in executor.map(partial(measure_split, source, partition, target_label), seeds):
+        for result in executor.map(partial(measure_split, source, partition, target_label, scenarios), seeds):
             for name, value in result.items():
                 correlations[name].append(value)
     for name, items in correlations.items():

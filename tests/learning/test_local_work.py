@@ -9,9 +9,10 @@ from padsum.learning.encoding import get_norm_bound
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.local_work import NonFiniteUpdateError, compute_values
-from padsum.learning.model import create_model
+from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.privacy.hospital_bound import compute_patient_weight
 from padsum.learning.trainer import TrainerError
+from padsum.learning.whitening import Whitening
 from tests.support.learning import NO_PRIVACY, ConstantTrainer, advance_to, build_examples, build_job
 
 
@@ -28,6 +29,7 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
     """The other patients are copies of one that is the added patient's opposite, which is the worst case."""
     job = build_job(label_count, max_hospital_weight=8, clip_norm=0.01, privacy=PrivacySettings(hospital_level=level))
     model, record = advance_to(create_model(job), kind), build_examples(1, label_count)
+    model = GlobalModel(model.progress, model._arrays | {"parameters": BuiltinHead(job).get_initial_parameters()})
     distances = []
     for count in (0, 1, 2, 3, 4, 5, 15, 16, 17, 100):
         for added_features, added_labels in product(
@@ -73,13 +75,15 @@ def test_gradient_matches_finite_differences_and_ignores_missing_labels():
 
     def compute_loss(shift):
         shifted = parameters.copy()
-        shifted[head.center_count :] += shift
+        shifted[head.center_count :] += head.expand_linear_weights(shift)
         logits = head.compute_logits(shifted, examples.features).astype(float)
         return (np.logaddexp(0, logits * (1 - 2 * examples.labels)) * (examples.labels >= 0)).sum()
 
-    gradient = -100 * head.sum_clipped_gradients(parameters, examples, np.ones(20, np.float32), clip_norm=100).ravel()
+    gradient = -100 * head.sum_clipped_gradients(
+        parameters, examples, np.ones(20, np.float32), 100, Whitening(None, 24)
+    )
     shift = gradient * 1e-3
-    assert (compute_loss(shift) - compute_loss(-shift)) / 2 == pytest.approx(gradient @ shift, rel=0.01)
+    assert (compute_loss(shift) - compute_loss(-shift)) / 2 == pytest.approx(np.sum(gradient * shift), rel=0.01)
 
 
 @pytest.mark.parametrize(("value", "expected_norm"), [(1e30, 1), (0.01, 0.2)])

@@ -165,7 +165,7 @@ def test_best_version_survives_a_worse_one(tmp_path):
     labels, evaluated_parameters = np.repeat(np.int8([[0], [1]]), 100, axis=0), []
     for scores in (labels * 0.8 + 0.1, np.full(labels.shape, 0.5)):
         model = advance_to(model, "training")
-        total = clear_check_symbols(model, np.ones(model.task.length, int))
+        total = clear_check_symbols(model, np.arange(model.task.length) % (3 + model.round_count))
         model = advance_to(advance_model(model, total), "evaluation")
         evaluated_parameters.append(model.parameters)
         statistic = encoding.build_statistic_layout(model.progress)

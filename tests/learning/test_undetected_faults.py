@@ -12,12 +12,14 @@ from padsum.protocol.model import RoundSummary
 from tests.support.learning import advance_to, build_dataset, build_job
 
 
-@pytest.mark.xfail(reason="an honest sum can have these values", strict=True, raises=AssertionError)
-def test_training_sum_with_random_bytes_in_half_of_one_upload_is_not_applied():
-    model = advance_to(create_model(build_job(privacy=PrivacySettings(hospital_level="off"))), "training")
+@pytest.mark.parametrize(("level", "is_rejected"), [("label", True), ("off", False)])
+def test_random_bytes_in_half_of_one_upload_are_rejected_only_under_the_hospital_bound(level, is_rejected):
+    """Without the bound, an honest sum can have these values."""
+    model = advance_to(create_model(build_job(privacy=PrivacySettings(hospital_level=level))), "training")
     total = np.zeros(model.task.length, np.int32)
     total[:500] = np.random.default_rng(0).integers(-127, 128, 500)
-    assert model.apply_aggregate(total, RoundSummary(2, 14, 2, model.plan_encoding(10))).rejected_round_id == 2
+    model = model.apply_aggregate(total, RoundSummary(2, 14, 2, model.plan_encoding(10)))
+    assert (model.rejected_round_id == 2) == is_rejected
 
 
 def test_fault_that_passes_the_probe_leaves_the_job_without_a_statistic():

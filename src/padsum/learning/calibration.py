@@ -18,7 +18,7 @@ class LabelCalibration(msgspec.Struct, frozen=True):
     """probability = sigmoid(`scale` * logit + `offset`), where the share `prevalence` of the patients is positive.
 
     `thresholds` are uncalibrated logits. On the validation split, the first has a likelihood ratio of 1, and the second
-    a sensitivity of 0.9. A file of padsum 0.2.0 has no `prevalence`.
+    a sensitivity of 0.9, or equals the first if that has more. A file of padsum 0.2.0 has no `prevalence`.
     """
 
     scale: float

@@ -25,15 +25,15 @@ from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.learning.feedback import Feedback
-from padsum.learning.job import BUILTIN_TRAINER
-from padsum.learning.local_work import compute_result
+from padsum.learning.job import BUILTIN_TRAINER, JobSpec
+from padsum.learning.local_work import LocalResult, compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.plugins.failures import append_signal
 from padsum.learning.plugins.hosting import HostedPlugin, PluginHost
 from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.budget import HospitalBudget
-from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight
+from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_model_influence, compute_training_weight
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
@@ -109,6 +109,7 @@ class Contributor:
         self.statistics = StatisticRecord()  # A daemon replaces it with that of its bundle.
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
+        self._contrasts: tuple[tuple[JobSpec, str, bytes], LocalResult] | None = None
         self._data_directory = data_directory
         self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
@@ -172,7 +173,7 @@ class Contributor:
         if model.is_release():
             self.statistics.prepare_upload(progress.statistic_key, progress.job_id)
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
-        result = compute_result(model, self._dataset, trainer, self.hospital_count)
+        result = self._compute_result(model, trainer)
         private_kind = progress.kind if progress.job.privacy.enabled else None
         contribution = Contribution(
             model.task.task_id,
@@ -274,6 +275,17 @@ class Contributor:
         with suppress(OSError):
             self.ledger.flush()
             self._save_feedback()
+
+    def _compute_result(self, model: GlobalModel, trainer: Plugin | None) -> LocalResult:
+        """If class contrasts read no parameter, all training rounds of a job share one computation."""
+        is_fixed = model.job.balances_classes and not compute_model_influence(self.hospital_count)
+        if model.progress.kind != "training" or not is_fixed:
+            return compute_result(model, self._dataset, trainer, self.hospital_count)
+        key = model.job, model.task.task_id, model.packed_statistic
+        if self._contrasts is None or self._contrasts[0] != key or self._contrasts[1].error:
+            self._contrasts = key, compute_result(model, self._dataset, trainer, self.hospital_count)
+            self._contrasts[1].values.flags.writeable = False
+        return self._contrasts[1]
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
         """Return whether the last contribution may still be encoded, before the one that is being computed."""

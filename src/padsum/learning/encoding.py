@@ -57,7 +57,9 @@ def get_weight_limit(data: bytes) -> float:
 
 
 def get_trained_count(job: JobSpec) -> int:
-    """Return the number of parameters that training rounds update."""
+    """Return the number of values in a hospital's whole update."""
+    if job.has_builtin_head:
+        return head.BuiltinHead(job).upload_length
     return head.get_parameter_count(job) - job.feature_count * job.has_center
 
 

@@ -24,7 +24,7 @@ class ExactProduct:
         bit_count = np.finfo(dtype).nmant + 1 - spare_bits
         rounding_norm = math.sqrt(len(matrix)) / 2
         max_integer_norm = 2 ** (bit_count / 2) - rounding_norm - 1
-        column_norm = math.sqrt(np.einsum("ij,ij->j", matrix, matrix, dtype=np.float64).max())
+        column_norm = math.sqrt(np.square(matrix, dtype=np.float64, order="C").sum(axis=0).max())
         self._row_scale = dtype(max_integer_norm / _MAX_ROW_NORM)
         matrix_scale = dtype(max_integer_norm / max(column_norm, 1e-20))
         self._matrix = np.rint(matrix * matrix_scale)

@@ -21,7 +21,6 @@ MAX_EPSILON: Final = 500
 MAX_TRAINING_S: Final = 86_400.0
 _DEFAULT_TRAINING_S: Final = 10.0
 _DEFAULT_CLIP_NORM: Final = 0.5
-_BOUNDED_CLIP_NORM: Final = 0.1  # At it, small hospitals too reach the bound on their norm.
 
 HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
@@ -30,13 +29,13 @@ OptimizerName = Literal["fedavg", "momentum", "adam"]
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Patient-level differential privacy over all rounds of one job."""
 
-    # False gains under 0.01 of AUC with the built-in head, and lets any member estimate a hospital's update from the
+    # False gains up to 0.09 of AUC with the built-in head, and lets any member estimate a hospital's update from the
     # sums. Use it only for public data (journal/decisions/leakage-defence.md).
     enabled: bool = True
     epsilon: float = 8.0
     delta: float = 1e-5
     # "vector" gives a whole hospital the patient's epsilon, and costs much AUC with several labels: choose it if that
-    # proof is required. "off" gains a little AUC and reveals each hospital's prevalences; choose it where those are
+    # proof is required. "off" gains 0.04 of AUC and reveals each hospital's prevalences; choose it where those are
     # public anyway (journal/decisions/hospital-statistics.md).
     hospital_level: HospitalLevel = "label"
 
@@ -112,7 +111,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
     parameter_count: int = 150_000
 
-    # The others measured no better with the built-in head, and momentum tolerates the large rates of short jobs. Choose
+    # The others measured no better on clipped gradients, and momentum tolerates the large rates of short jobs. Choose
     # "fedavg" to reproduce a plug-in's plain federated averaging (journal/decisions/private-head.md).
     optimizer: OptimizerName = "momentum"
     learning_rate: float | None = None
@@ -178,8 +177,6 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
         if self.clip_norm is not None:
             return self.clip_norm
-        if self.balances_classes:
-            return _BOUNDED_CLIP_NORM
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
         is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
@@ -236,11 +233,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def balances_classes(self) -> bool:
-        """Whether the built-in head gives a label's classes equal weight (journal/decisions/class-contrast.md).
-
-        Without shared noise the hospital bound is higher, and one label's balanced sum would stay far below it.
-        """
-        return self.has_builtin_head and self.hospital_level != "off" and (self.can_share_noise or len(self.labels) > 1)
+        """Whether hospitals send class contrasts. Those use no `optimizer`, `learning_rate` or `clip_norm`."""
+        return self.has_builtin_head and self.hospital_level != "off"
 
     @property
     def can_share_noise(self) -> bool:
@@ -288,6 +282,12 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
 def set_default_label_policy(job: JobSpec) -> JobSpec:
     """Return `job` as a federation starts it. Without a policy, hospitals would accept labels of any meaning."""
     return msgspec.structs.replace(job, label_policy=job.label_policy or LabelPolicy()) if job.has_data else job
+
+
+def find_whitened_tensor(tensors: tuple[TensorLayout, ...]) -> TensorLayout | None:
+    """Return the first trained matrix of a module's head, if it has a column per feature."""
+    first = next((item for item in tensors if item.name.startswith("head.") and len(item.shape) > 1), None)
+    return first if first is not None and first.shape[1:] == tensors[0].shape else None
 
 
 def remove_fingerprint(tensors: tuple[TensorLayout, ...]) -> tuple[TensorLayout, ...]:

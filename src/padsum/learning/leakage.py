@@ -34,7 +34,7 @@ _JUMP_WINDOWS: Final = (1, 5, 25)
 class LeakageScore(msgspec.Struct, frozen=True):
     """The median and maximum over the hospitals of each one's best cosine among the variants of `estimate`.
 
-    With `uses_head_structure`, the estimate first averages over the head's hidden units, which removes most noise.
+    With `uses_head_structure`, the estimate first adds up the repeats of each value, which removes most noise.
     The baselines are the controls, which score each estimate against another hospital's update: what the hospitals
     have in common gives that much without any leak.
     """
@@ -106,12 +106,13 @@ class LeakageProbe:
         positive_counts = np.array([(item == 1).sum(axis=0) for item in labels])
         counts = np.array([(item >= 0).sum(axis=0) for item in labels])
         surpluses = positive_counts - counts * positive_counts.sum(axis=0) / np.maximum(counts.sum(axis=0), 1)
-        select, lists = self._head.select_label, np.array(self._lists)
+        sums = np.stack([self._head.fold_values(total) for total in self._sums], dtype=np.float32)
+        exact_sums = [self._head.fold_values(item).astype(np.float32) for item in self._exact_sums]
         correlations = [
             correlate_surplus(
-                np.stack([select(total, label_index) for total in self._sums]),
-                lists,
-                [select(exact_sums, label_index) for exact_sums in self._exact_sums],
+                sums[:, label_index],
+                np.array(self._lists),
+                [item[:, label_index] for item in exact_sums],
                 self._segment_length,
                 surplus,
             )
@@ -125,6 +126,9 @@ class LeakageProbe:
     ) -> FloatArray:
         step = model.build_quantizer(round_encoding).step
         return symbols[: self._value_count].astype(np.float32) * np.float32(step)
+
+    def _fold_rows(self, uploads: FloatArray) -> FloatArray:
+        return np.stack([self._head.fold_values(upload).ravel() for upload in uploads], dtype=np.float32)
 
     def _iterate_windows(self) -> Iterator[tuple[int, int]]:
         """Yield ranges of segments: the whole job, its first segment and its second half."""
@@ -145,12 +149,12 @@ class LeakageProbe:
         weights = np.linalg.pinv(np.hstack([lists, intercepts]), rcond=1e-8)[: len(hospital_ids)]
         weights = (weights - weights.mean(axis=0)).astype(np.float32)
         for is_structured in (False, True):
-            observed_sums = self._head.project_onto_mean_unit(sums) if is_structured else sums
+            observed_sums = self._fold_rows(sums) if is_structured else sums
             estimates = weights @ observed_sums
             self._record_cosines("least squares", is_structured, hospital_ids, estimates, targets)
             if end_segment - first_segment == len(self._exact_sums):
                 # This observer is told more than the sums show: the leading directions of the true updates.
-                true_rows = self._head.project_onto_mean_unit(targets) if is_structured else targets
+                true_rows = self._fold_rows(targets) if is_structured else targets
                 directions = _find_leading_directions(true_rows, _KNOWN_DIRECTION_COUNT)
                 projected = estimates @ directions.T @ directions
                 self._record_cosines("known directions", is_structured, hospital_ids, projected, targets)
@@ -188,14 +192,14 @@ class LeakageProbe:
         self, name: str, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
     ) -> None:
         self._record_cosines(name, False, hospital_ids, estimates, targets)
-        self._record_cosines(name, True, hospital_ids, self._head.project_onto_mean_unit(estimates), targets)
+        self._record_cosines(name, True, hospital_ids, self._fold_rows(estimates), targets)
 
     def _record_cosines(
         self, name: str, is_structured: bool, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
     ) -> None:
         """`targets` has a row for each of `hospital_ids`, and `estimates` for each of the first few."""
         norms = np.outer(np.linalg.norm(estimates, axis=1), np.linalg.norm(targets, axis=1))
-        visible_targets = self._head.project_onto_mean_unit(targets) if is_structured else targets
+        visible_targets = self._fold_rows(targets) if is_structured else targets
         cosines = estimates @ visible_targets.T / np.maximum(norms, 1e-30)
         ids = list(hospital_ids)
         best_cosines, indices = self._cosines[name, is_structured], np.ix_(ids[: len(estimates)], ids)

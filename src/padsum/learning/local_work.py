@@ -21,12 +21,15 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.patient_scores import predict_scores
 from padsum.learning.plugins import failures
-from padsum.learning.privacy.class_contrast import sum_class_contrasts
+from padsum.learning.privacy.class_contrast import compute_row_factors, sum_class_contrasts
 from padsum.learning.privacy.hospital_bound import (
     FULL_WEIGHT_HOSPITAL_COUNT,
+    compute_contrast_norm,
+    compute_model_influence,
     get_max_label_weight,
     get_max_norm,
     limit_values,
+    project_groups,
 )
 from padsum.learning.trainer import (
     ClipSettings,
@@ -40,6 +43,7 @@ from padsum.learning.trainer import (
     TrainerError,
     select_inputs,
 )
+from padsum.learning.whitening import Whitening
 
 # At an equal norm per label, a module reveals more of a prevalence than the built-in head
 # (journal/decisions/torch-modules.md).
@@ -141,10 +145,8 @@ def _sum_patients(
         return _compute_centering_values(model, examples, weights, trainer)
     if job.has_module and kind == "training":
         groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
-    elif kind == "training" and job.balances_classes:
-        groups = sum_class_contrasts(job, model.parameters, examples, weights)
     elif kind == "training":
-        groups = BuiltinHead(job).sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
+        return _compute_head_values(model, examples, weights, patient_count, hospital_count)
     elif job.bounds_hospital_statistics:
         return _compute_bounded_statistic(model, examples, trainer)
     else:
@@ -154,6 +156,22 @@ def _sum_patients(
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
     return groups.ravel()
+
+
+def _compute_head_values(
+    model: GlobalModel, examples: Examples, weights: FloatArray, patient_count: int, hospital_count: int
+) -> FloatArray:
+    job, head, whitening = model.job, BuiltinHead(model.job), Whitening(model.statistic, model.job.feature_count)
+    if job.balances_classes:
+        factors: NDArray[np.float64] | float = 1.0
+        if influence := compute_model_influence(hospital_count):
+            factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
+        values = sum_class_contrasts(examples, weights, whitening, factors)
+        project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, influence))
+    else:
+        values = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm(), whitening)
+        limit_values(values[None], job, "training", patient_count)
+    return head.spread_values(values)
 
 
 def _compute_centering_values(
@@ -225,10 +243,10 @@ def _sum_module_values(
     model: GlobalModel, examples: Examples, weights: FloatArray, trainer: GradientTrainer
 ) -> FloatArray:
     job, inputs = model.job, select_inputs(model.job, examples)
-    clip = ClipSettings(job.get_clip_norm())
+    label_norm = None
     if job.hospital_level != "off":
         label_norm = _MODULE_NORM_SHARE * get_max_norm(job, "training") / math.sqrt(len(job.labels))
-        clip = ClipSettings(clip.clip_norm, label_norm)
+    clip = ClipSettings(job.get_clip_norm(), label_norm, model.packed_statistic)
     return trainer.sum_gradients(model.parameters, inputs, examples.labels, weights, clip)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
-from padsum.learning import encoding, head, rounds, step_gain
+from padsum.learning import encoding, head, rounds, training_step
 from padsum.learning.feature_statistic.estimate import (
     STATISTIC_NAME,
     FeatureStatistic,
@@ -20,7 +20,7 @@ from padsum.learning.feature_statistic.estimate import (
 )
 from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.job import JobSpec
-from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
+from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, JobProgress
 from padsum.learning.quantizer import Quantizer
@@ -110,6 +110,11 @@ class GlobalModel:
         return read_statistic(self._arrays, self.job.feature_count)
 
     @property
+    def packed_statistic(self) -> bytes:
+        """The float32 values of `statistic`, or no bytes without one."""
+        return self._arrays[STATISTIC_NAME].tobytes() if STATISTIC_NAME in self._arrays else b""
+
+    @property
     def rejected_round_id(self) -> int | None:
         return None if self.progress.rejected_sums is None else self.progress.rejected_sums.last_round_id
 
@@ -186,12 +191,9 @@ class GlobalModel:
         if self.round_count or source.statistic is None or source.progress.statistic_key != self.progress.statistic_key:
             raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={source.job_id}")
         progress = replace(self.progress, statistic=source.progress.statistic)
-        progress = replace(
-            progress,
-            centering_weight=source.progress.centering_weight,
-            centering_update_count=source.progress.centering_update_count,
+        return GlobalModel(
+            progress, self._arrays | adopt_statistic(self._arrays, source.statistic, progress.is_warm_start)
         )
-        return GlobalModel(progress, self._arrays | adopt_statistic(self._arrays, source.statistic))
 
     def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
@@ -219,7 +221,7 @@ class GlobalModel:
         has_new_layout = (job.bits, job.block_count) != (self.job.bits, self.job.block_count)
         if has_new_layout or job.privacy.enabled or job.control_variates:
             progress = replace(progress, adaptive_step=0.0)
-        state = _create_state(job)
+        state = training_step.create_state(progress, self.parameters)
         # Each hospital's control variate restarts from 0 in a new revision, and "control" is their sum.
         kept_names = {"parameters", "best_parameters", STATISTIC_NAME, *state} - {"control"}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
@@ -246,7 +248,7 @@ class GlobalModel:
 
     def _get_expected_lengths(self) -> dict[str, int]:
         names = ("parameters", "best_parameters") if self.progress.best_evaluation else ("parameters",)
-        lengths = _get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
+        lengths = training_step.get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
         if (origin := self.progress.statistic) is not None:
             lengths[STATISTIC_NAME] = get_packed_length(self.job.feature_count, origin.direction_count)
         return lengths
@@ -297,11 +299,12 @@ def create_model(
     initial_parameters: FloatArray | None = None,
     signer: OperatorSigner | None = None,
     job_number: int = 1,
+    is_warm_start: bool = False,
 ) -> GlobalModel:
     """Return the first version of a new job.
 
     A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
-    simulated hospitals accept the job.
+    simulated hospitals accept the job. `is_warm_start` says that a plug-in's `initial_parameters` are trained.
     """
     if initial_parameters is None:
         parameters = _create_default_parameters(job)
@@ -313,9 +316,10 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
+        is_warm_start |= job.has_builtin_head
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
-    return _build_first_version(sign_statement(statement, signer), parameters)
+    return _build_first_version(sign_statement(statement, signer), parameters, is_warm_start)
 
 
 def create_signed_model(signed_job: SignedJob) -> GlobalModel:
@@ -411,25 +415,16 @@ def _create_default_parameters(job: JobSpec) -> FloatArray:
     return np.zeros(job.parameter_count, np.float32)
 
 
-def _build_first_version(signed_job: SignedJob, parameters: FloatArray) -> GlobalModel:
+def _build_first_version(signed_job: SignedJob, parameters: FloatArray, is_warm_start: bool = False) -> GlobalModel:
     # Decoding normalizes the job (an int in a float field becomes a float), so that digests agree after loading.
     statement = signed_job.decode_statement()
     job = statement.job
-    progress = JobProgress(job, statement.job_id, calibrate_budget(job.privacy), signed_job=signed_job)
-    return GlobalModel(progress, _create_state(job) | {"parameters": parameters})
+    progress = JobProgress(
+        job, statement.job_id, calibrate_budget(job.privacy), signed_job=signed_job, is_warm_start=is_warm_start
+    )
+    return GlobalModel(progress, training_step.create_state(progress, parameters) | {"parameters": parameters})
 
 
 def _is_bounded(array: FloatArray, is_squared: bool = False) -> bool:
     limit = 2 * MAX_MAGNITUDE ** (2 if is_squared else 1)
     return bool(array.min() >= -limit and array.max() <= limit)
-
-
-def _create_state(job: JobSpec) -> dict[str, FloatArray]:
-    return {name: np.zeros(length, np.float32) for name, length in _get_state_lengths(job).items()}
-
-
-def _get_state_lengths(job: JobSpec) -> dict[str, int]:
-    lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
-    if job.balances_classes:
-        lengths[step_gain.STATE_NAME] = (job.feature_count + 1) * len(job.labels) + 1
-    return lengths

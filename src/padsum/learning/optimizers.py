@@ -9,7 +9,6 @@ import numpy as np
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
-from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 MAX_MAGNITUDE: Final = 1e9  # Directions and parameters are clamped to it, so no square or product overflows.
 STATE_NAMES: Final[Mapping[str, tuple[str, ...]]] = {
@@ -22,37 +21,15 @@ _SECOND_MOMENT_ROUNDS: Final = 100
 # Keeps Adam from inflating tiny directions. The built-in head's value is about the default noise in a direction.
 _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
-# Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
-_BOUNDED_DIRECTION_SCALE: Final = 0.012
-_BALANCED_DIRECTION_SCALE: Final = 0.006  # See journal/decisions/constant-rate.md.
-_DECAY_SHARE: Final = 0.1  # Of the rounds of a job with balanced classes.
-_FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
-# A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
+# A bounded or normalized sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
 # A lower weight leaves the noise unchanged, which costs a bounded sum more AUC than a lag of twice this share of a job.
 _BOUNDED_LAG_UNIT_SHARE: Final = 0.025
 
 
-def get_state_names(job: JobSpec) -> tuple[str, ...]:
-    return STATE_NAMES[job.optimizer] + (("control",) if job.control_variates else ())
-
-
-def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
-    """Return the factor from the participants' summed values to the descent direction."""
-    job = progress.job
-    if not job.clips_patients:
-        return job.get_clip_norm() / participant_count
-    if job.hospital_level == "off":
-        # The mean weight per hospital is known from the centering round, so no later round reveals counts.
-        return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
-    if job.balances_classes:
-        # A direction with more noise takes shorter steps: with less budget or fewer hospitals.
-        noise_factor = math.sqrt(participant_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
-        noise_factor *= 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-        return _BALANCED_DIRECTION_SCALE / noise_factor
-    noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
-    label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
-    return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
+def get_reference_rate(job: JobSpec) -> float:
+    """Return the unit of `job.learning_rate` for per-patient gradients: the rate that gives the default step."""
+    return min(4_500 / job.rounds, 100.0) * math.sqrt(math.sqrt(len(job.labels)))
 
 
 def get_learning_rate(progress: JobProgress) -> float:
@@ -61,37 +38,34 @@ def get_learning_rate(progress: JobProgress) -> float:
     if not job.clips_patients:
         # Adam ignores the scale that `clip_norm` sets, so its rate must limit the noise that the parameters collect.
         return job.learning_rate or (min(0.05 / math.sqrt(job.rounds), 0.003) if job.optimizer == "adam" else 1.0)
-    # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
-    # Labels share each record's clip norm, so several labels need a higher rate.
-    default_rate = min(4_500 / job.rounds, 100.0) * math.sqrt(math.sqrt(len(job.labels)))
-    if job.optimizer == "adam":
-        default_rate *= 2 * _BUILTIN_ADAM_OFFSET
-    rate = job.learning_rate or default_rate
-    if job.balances_classes:
-        # Most directions keep the noise of every round, which is least for a given sum of rates if those are equal.
-        return rate / 2 * min(progress.remaining_round_count / (_DECAY_SHARE * job.rounds), 1)
+    rate = job.learning_rate or get_reference_rate(job) * (2 * _BUILTIN_ADAM_OFFSET if job.optimizer == "adam" else 1)
     return rate * progress.remaining_round_count / job.rounds
 
 
-def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[str, FloatArray]) -> FloatArray:
-    """Return the change of the parameters for the descent `direction`, and update the arrays of `state` in place."""
+def compute_step(
+    progress: JobProgress, direction: FloatArray, state: Mapping[str, FloatArray], block_count: int = 1
+) -> FloatArray:
+    """Return the change of the parameters for the descent `direction`, and update the arrays of `state` in place.
+
+    These coordinates get a direction in one of every `block_count` training rounds.
+    """
     job = progress.job
     rate = np.float32(get_learning_rate(progress))
     if job.optimizer == "fedavg":
         return direction * rate
-    visit_count = progress.training_count // job.block_count + 1
+    visit_count = progress.training_count // block_count + 1
     first_moment = state["first_moment"]
     moment_rounds: float = _FIRST_MOMENT_ROUNDS
-    if job.hospital_level != "off":
+    if job.clips_patients or job.hospital_level != "off":
         moment_rounds = min(moment_rounds, 1 + job.rounds * _BOUNDED_MOMENT_SHARE)
-    first_moment += (direction - first_moment) * np.float32(min(job.block_count / moment_rounds, 1))
+    first_moment += (direction - first_moment) * np.float32(min(block_count / moment_rounds, 1))
     if job.optimizer == "momentum":
         return first_moment * rate
     # A plain mean over the first visits takes the role of Adam's bias correction.
     second_moment = state["second_moment"]
-    second_weight = max(min(job.block_count / _SECOND_MOMENT_ROUNDS, 1), 1 / visit_count)
+    second_weight = max(min(block_count / _SECOND_MOMENT_ROUNDS, 1), 1 / visit_count)
     second_moment += (direction * direction - second_moment) * np.float32(second_weight)
-    step = first_moment * np.float32(rate * math.sqrt(job.block_count))
+    step = first_moment * np.float32(rate * math.sqrt(block_count))
     offset = _BUILTIN_ADAM_OFFSET if job.clips_patients else _PLUGIN_ADAM_OFFSET
     step /= np.sqrt(np.abs(second_moment)) + np.float32(offset)
     return step

@@ -91,8 +91,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     spent_costs: dict[Split, Amount] = {}
     adaptive_step: Amount = 0.0
     clipped_fraction: float | None = 0.0
-    centering_weight: float = 0.0
-    centering_update_count: Count = 0
+    is_warm_start: bool = False  # The initial parameters are a trained model, which is evaluated first.
+    is_initial_best: bool = False  # `best_evaluation` is that of those parameters.
     evaluations: tuple[Evaluation, ...] = ()
     best_evaluation: Evaluation | None = None
     highest_evaluation: Evaluation | None = None
@@ -167,6 +167,10 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.round_count + self.final_round_count + (not self._is_evaluated)
 
     @property
+    def _needs_initial_evaluation(self) -> bool:
+        return self.is_warm_start and not self.training_count and not self.evaluations
+
+    @property
     def _is_evaluated(self) -> bool:
         return bool(self.evaluations) and self.evaluations[-1].round_count == self.round_count
 
@@ -176,6 +180,8 @@ class JobProgress(msgspec.Struct, frozen=True):
         if self._needs_centering():
             return "centering"
         interval, remaining_count = self.evaluation_interval, self.remaining_round_count
+        if self._needs_initial_evaluation and interval and remaining_count:
+            return "evaluation"
         if not interval or not self.training_count or not remaining_count:
             return "training"
         if remaining_count <= self.final_round_count:
@@ -324,6 +330,8 @@ class JobProgress(msgspec.Struct, frozen=True):
         """Return the number of shares of each split's budget that the job's last `round_count` rounds spend."""
         interval, earlier_count = self.evaluation_interval, max(round_count - self.final_round_count, 0)
         evaluation_count = math.ceil(earlier_count / interval) if interval else 0
+        if interval and (self.is_warm_start if round_count == self.job.rounds else self._needs_initial_evaluation):
+            evaluation_count += 1
         return {
             "train": earlier_count - evaluation_count,
             "validation": evaluation_count + (_CALIBRATION_RELEASE_COUNT if self.final_round_count else 0),

@@ -4,21 +4,19 @@ import math
 from collections.abc import Mapping
 from typing import Final, TypeAlias
 
-import numpy as np
 from msgspec.structs import replace
 
-from padsum.learning import bounded_statistics, encoding, head, optimizers, step_gain
+from padsum.learning import bounded_statistics, encoding
 from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, LabelResult, compute_label_results
 from padsum.learning.feature_statistic.estimate import estimate_statistic
 from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost
 from padsum.learning.feature_statistic.rounds import adopt_statistic
-from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
-from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.plugins import failures
 from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
-from padsum.learning.quantizer import Quantizer, iterate_chunks
+from padsum.learning.quantizer import Quantizer
 from padsum.learning.trainer import FloatArray
+from padsum.learning.training_step import apply_training
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT
@@ -58,15 +56,7 @@ def apply_round(
                 clipped_fraction=encoding.read_clipped_fraction(base.job, quantizer, total, participant_count),
                 adaptive_step=encoding.choose_adaptive_step(base, quantizer, total, participant_count),
             )
-            scale = optimizers.get_direction_scale(base, participant_count)
-            job, changed = base.job, {}
-            if (state := arrays.get(step_gain.STATE_NAME)) is not None:
-                scale *= step_gain.compute_gain(state, len(job.labels))
-                deviation = quantizer.get_sum_deviation(participant_count)
-                changed[step_gain.STATE_NAME] = step_gain.add_round(base, state, total, quantizer.step, deviation)
-            is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
-            values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
-            return progress, {**changed, **apply_training(base, arrays, values, quantizer.step, scale)}
+            return progress, apply_training(base, arrays, total, quantizer, participant_count)
         case "evaluation" if base.job.bounds_hospital_statistics:
             return _apply_vote(base, progress, arrays, total, summary, quantizer.step)
         case "evaluation":
@@ -87,34 +77,7 @@ def _apply_centering(
     count, cost = summary.participant_count, get_statistic_cost(base.budget)
     statistic = estimate_statistic(values, quantizer.get_sum_deviation(count) * quantizer.step, base.job.feature_count)
     origin = StatisticOrigin(base.job_id, summary.round_id, count, len(statistic.directions), cost)
-    weight = min(2 * statistic.pair_count, float(count * base.job.max_hospital_weight))
-    progress = replace(progress, statistic=origin, centering_weight=weight, centering_update_count=count)
-    return progress, adopt_statistic(arrays, statistic)
-
-
-def apply_training(
-    base: JobProgress, arrays: Arrays, total: IntegerVector | FloatArray, step: float, scale: float
-) -> Arrays:
-    """Take one optimizer step in the direction `total * step * scale`."""
-    job, block = base.job, encoding.get_block(base)
-    changed = {name: arrays[name].copy() for name in ("parameters", *optimizers.get_state_names(job))}
-    trained = changed["parameters"][-encoding.get_trained_count(job) :][block]
-    for chunk in iterate_chunks(len(trained)):
-        direction = total[chunk].astype(np.float32)
-        direction *= np.float32(step)
-        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
-        if job.control_variates:
-            control = changed["control"][chunk]
-            next_control = control * np.float32(CONTROL_RETENTION) + direction * np.float32(CONTROL_RATE)
-            direction += control
-            np.clip(next_control, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=control)
-        direction *= np.float32(min(scale, 1e6))
-        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
-        state = {name: changed[name][block][chunk] for name in optimizers.STATE_NAMES[job.optimizer]}
-        parameters = trained[chunk]
-        parameters += optimizers.compute_step(base, direction, state)
-        np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
-    return changed
+    return replace(progress, statistic=origin), adopt_statistic(arrays, statistic, base.is_warm_start)
 
 
 def record_evaluation(
@@ -151,17 +114,18 @@ def _add_failure_signal(
 def _apply_vote(
     base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
 ) -> RoundResult:
-    """The latest version is the best unless it loses by a standard error. After a final round, it must win by one."""
+    """The latest version is best unless it loses by a standard error. It must beat a tested or initial one by that."""
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
     margin, error = float(values[0]) / bounded_statistics.VOTE_SIZE, deviation / bounded_statistics.VOTE_SIZE
     labels = (LabelResult(None, 0.0, 0.0, 0.0),) * len(base.job.labels)
     counts = summary.round_id, progress.round_count, summary.participant_count
     latest = Evaluation(*counts, progress.clipped_fraction, labels, margin, error, is_vote_only=True)
     progress = replace(progress, evaluations=(*progress.evaluations, latest)[-MAX_STORED_EVALUATIONS:])
-    if base.best_evaluation is not None and margin < (error if base.final_evaluation else -error):
+    if base.best_evaluation is not None and margin < (
+        error if base.final_evaluation or base.is_initial_best else -error
+    ):
         return progress, {}
-    progress = replace(progress, best_evaluation=latest, highest_evaluation=latest)
-    return progress, {"best_parameters": arrays["parameters"]}
+    return _set_latest_best(progress, arrays, latest)
 
 
 def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
@@ -177,8 +141,15 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
 
 
 def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
-    """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse."""
+    """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse.
+
+    A warm start is the exception: its initial version stays the best until the evidence favors a later one.
+    """
     latest, highest = progress.evaluations[-1], progress.highest_evaluation
+    if not progress.training_count:
+        return _set_latest_best(progress, arrays, latest)
+    if progress.is_initial_best and highest is not None:
+        return _set_latest_best(progress, arrays, latest) if _is_improvement(latest, highest) else (progress, {})
     advantage = 0.0 if highest is None else latest.compute_advantage(highest)
     # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
     if highest is not None and abs(latest.vote_margin) > _SIGNIFICANT_DEVIATIONS * latest.vote_standard_error:
@@ -189,8 +160,21 @@ def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
         highest = latest if advantage >= 0 else highest
     elif not _is_latest_presumed_best(progress):
         return progress, {}
-    progress = replace(progress, best_evaluation=latest, highest_evaluation=highest)
+    return _set_latest_best(progress, arrays, highest)
+
+
+def _set_latest_best(progress: JobProgress, arrays: Arrays, highest: Evaluation | None) -> RoundResult:
+    latest, is_initial = progress.evaluations[-1], not progress.training_count
+    progress = replace(progress, best_evaluation=latest, highest_evaluation=highest, is_initial_best=is_initial)
     return progress, {"best_parameters": arrays["parameters"]}
+
+
+def _is_improvement(latest: Evaluation, initial: Evaluation) -> bool:
+    """Return whether the AUCs and the vote together favor `latest` by more than one standard error."""
+    scores = [latest.vote_margin / latest.vote_standard_error] if latest.vote_standard_error else []
+    if (advantage := latest.compute_advantage(initial)) is not None:
+        scores.append(advantage)
+    return sum(scores) > math.sqrt(len(scores))
 
 
 def _is_latest_presumed_best(progress: JobProgress) -> bool:

@@ -100,10 +100,14 @@ class ModelDescription:
 
 @dataclass(frozen=True)
 class ClipSettings:
-    """`clip_norm` bounds an image's gradient, and `label_norm` a hospital's sum for one label."""
+    """`clip_norm` bounds an image's gradient, and `label_norm` a hospital's sum for one label.
+
+    `statistic` has the packed float32 values of the feature statistic that whitens a gradient before it is clipped.
+    """
 
     clip_norm: float
     label_norm: float | None = None
+    statistic: bytes = field(default=b"", repr=False)
 
 
 class GradientTrainer(Protocol):

@@ -43,7 +43,8 @@ async def start_job(
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
-    model = await asyncio.to_thread(create_model, job, parameters, signer, await _choose_job_number(client))
+    job_number = await _choose_job_number(client)
+    model = await asyncio.to_thread(create_model, job, parameters, signer, job_number, weights_path is not None)
     await _check_lifetime_budgets(client, model.progress, report_warning)
     await client.start_job(model.serialize())
     return model

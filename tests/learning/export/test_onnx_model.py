@@ -37,7 +37,7 @@ def create_case(backbone_name):
     images = np.stack([prepare_pixels(draw_image(seed), backbone.image_size) for seed in range(10, 15)])
     features = embed_images(backbone, images)
     job = JobSpec(backbone=backbone.identity, feature_count=backbone.feature_count, labels=("edema", "mass"))
-    parameters = BuiltinHead(job).get_initial_parameters() * 30
+    parameters = 3 * np.random.default_rng(0).standard_normal(BuiltinHead(job).parameter_count, np.float32)
     parameters[: job.feature_count] = features.mean(axis=0) / np.sqrt(job.feature_count)
     return Weights(job, parameters), images, features
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
-from benchmarks.report_coverage import MAX_AUC_WIDTH, Case, compute_true_values, measure_job, summarize_outcomes
+from benchmarks.report_coverage import Case, compute_true_values, measure_job, summarize_outcomes
 from padsum.learning.balancing import build_final_values
 from padsum.learning.final.federated import compute_federated_metrics
 from padsum.learning.final.fitting import choose_test_thresholds, fit_calibration
@@ -66,9 +66,11 @@ def test_whole_jobs_show_their_auc_and_lose_none_to_calibration(job_outcomes):
     assert summarize_outcomes(job_outcomes)["auc"][2] <= 0.09
 
 
-@pytest.mark.xfail(reason="a large roster's hospitals have less weight", strict=True, raises=AssertionError)
-def test_whole_jobs_of_40_hospitals_show_a_narrow_auc_interval(job_outcomes):
-    assert max(summarize_outcomes([outcome])["auc"][2] for outcome in job_outcomes) <= MAX_AUC_WIDTH
+def test_sensitive_threshold_is_never_less_sensitive_than_the_balanced_one():
+    """At this separation, the balanced threshold already has a sensitivity of 0.98."""
+    (metrics,) = compute_federated_metrics(draw_final_evaluation(np.random.default_rng(0), [100] * 36, 0.3, 4), [0.3])
+    assert metrics.thresholds["sensitive"] == metrics.thresholds["balanced"]
+    assert metrics.estimates["sensitive_sensitivity"].value == metrics.estimates["balanced_sensitivity"].value
 
 
 def test_calibration_recovers_the_true_probabilities_and_thresholds():

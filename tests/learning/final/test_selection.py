@@ -44,12 +44,12 @@ def test_votes_resolve_a_difference_far_below_the_noise_of_the_auc(drift, expect
     assert train_model(drift).progress.best_evaluation.round_count == expected_round_count
 
 
-def evaluate_versions(results, generator=None):
+def evaluate_versions(results, generator=None, is_warm_start=False):
     """Return the model after an evaluation for each (summed weight, AUC), with a tied vote.
 
     The noise is that of the default job. Without `generator`, it only scatters the repeats and leaves their sum exact.
     """
-    model = create_model(build_job(rounds=60))
+    model = create_model(build_job(rounds=60), is_warm_start=is_warm_start)
     for weight, auc in results:
         model = advance_to(model, "evaluation")
         round_encoding, round_id = model.plan_encoding(10), model.round_count + 1
@@ -80,12 +80,32 @@ def test_undefined_evaluation_keeps_an_earlier_version_only_on_evidence(results,
     assert get_weights(model, best=True).round_count == evaluations[expected_index].round_count
 
 
-@pytest.mark.xfail(reason="the difference is within the evaluations' noise", strict=True, raises=AssertionError)
-def test_worse_version_is_rarely_the_best_on_small_validation_splits():
-    """Twelve hospitals have about a dozen validation patients each."""
+@pytest.mark.parametrize(("weight", "is_resolved"), [(30, False), (120, True)])
+def test_worse_version_is_rejected_only_if_the_validation_splits_resolve_the_difference(weight, is_resolved):
+    """The lower weight is that of twelve hospitals with about a dozen validation patients each."""
     generator = np.random.default_rng(0)
-    progresses = [evaluate_versions([(30, 0.9), (30, 0.83)], generator).progress for _ in range(20)]
-    assert np.mean([item.best_evaluation == item.evaluations[1] for item in progresses]) < 0.2
+    progresses = [evaluate_versions([(weight, 0.9), (weight, 0.83)], generator).progress for _ in range(20)]
+    rejected_share = np.mean([item.best_evaluation == item.evaluations[0] for item in progresses])
+    assert rejected_share > 0.6 if is_resolved else rejected_share < 0.4
+
+
+@pytest.mark.parametrize(
+    ("results", "expected_index"),
+    [
+        ([(100, 0.768), (100, 0.748)], 0),
+        ([(100, 0.768), (100, 0.77), (5, 0.9)], 0),
+        ([(5, 0.7), (5, 0.9)], 0),
+        ([(100, 0.7), (100, 0.76)], 1),
+        ([(100, 0.7), (100, 0.76), (100, 0.75)], 2),
+    ],
+    ids=["slightly worse", "equal", "undefined", "better", "later versions follow the usual rule"],
+)
+def test_warm_start_is_evaluated_first_and_stays_the_best_unless_improved(results, expected_index):
+    model = load_model(evaluate_versions(results, is_warm_start=True).serialize())
+    weights = get_weights(model, best=True)
+    assert model.progress.evaluations[0].round_count == 2
+    assert weights.round_count == model.progress.evaluations[expected_index].round_count
+    assert np.array_equal(weights.parameters, create_model(model.job).parameters) == (expected_index == 0)
 
 
 def test_final_rounds_describe_the_best_version_and_only_that_is_calibrated():

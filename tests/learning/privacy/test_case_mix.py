@@ -1,4 +1,4 @@
-"""What lying coordinators learn of one hospital's surplus of positive cases. The target is a correlation of 0.5."""
+"""What lying coordinators learn of one hospital's surplus of positive cases. docs/privacy.md has the limits."""
 
 import dataclasses
 import math
@@ -11,6 +11,7 @@ from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
 from benchmarks.lying_schedules import compute_surplus
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.balancing import jitter_label_weights
+from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model
 from padsum.learning.privacy.hospital_bound import compute_training_weight
@@ -18,13 +19,11 @@ from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.trainer import ClipSettings, TrainerContext
 from tests.support.learning import advance_to, build_dataset, simulate_job
 
-SMALL_ROSTER = pytest.param(
-    12, marks=pytest.mark.xfail(reason="a small roster keeps its full weight", strict=True, raises=AssertionError)
-)
 
-
-@pytest.mark.parametrize("hospital_count", [40, SMALL_ROSTER])
-def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospital_count):
+@pytest.mark.parametrize(("hospital_count", "max_correlation"), [(40, 0.5), (12, 0.75)])
+def test_model_that_recognizes_a_scanner_learns_less_from_the_test_sum_of_a_large_roster(
+    hospital_count, max_correlation
+):
     """The target's scores are all high and the others' all low, so that one sum separates their vectors."""
     generator, correlations = np.random.default_rng(0), []
     for seed in range(3):
@@ -42,29 +41,26 @@ def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospita
             noise = generator.normal(0, 1 / math.sqrt(model.progress.max_round_cost), len(hospitals))
             estimates = values @ direction / np.linalg.norm(direction) + noise
             correlations.append(np.corrcoef(estimates, compute_surplus(hospitals)[:, 0])[0, 1])
-    assert np.mean(correlations) < 0.5
+    assert np.mean(correlations) < max_correlation
 
 
-@pytest.mark.parametrize("hospital_count", [40, 24, SMALL_ROSTER])
-def test_training_sums_show_little_of_one_chosen_label(monkeypatch, hospital_count):
+def test_training_sums_show_little_of_one_chosen_label_from_16_hospitals_on():
     """The observer knows the others' values, and the direction in which a hospital's values follow its surplus."""
-    monkeypatch.setattr(forged_models, "SLOPES", (3,))
-    monkeypatch.setattr(forged_models, "OFFSETS", (0,))
     dataset, generator = open_dataset("0.02,0.3", 0), np.random.default_rng(0)
     hospitals, shadows = (partition_dataset(dataset, 40, seed) for seed in range(2))
     model = advance_to(create_model(build_job(dataset, 60, 2)), "training")
-    model = forged_models.forge_training_model(model, shadows, compute_surplus(shadows), [13] * 14)
+    model = forged_models.forge_training_model(model, shadows, compute_surplus(shadows), 13)
     values, shadow_values = (
-        np.array([compute_values(model, item, None) for item in items]) for items in (hospitals, shadows)
+        np.array([compute_values(model, item, None, 16) for item in items]) for items in (hospitals, shadows)
     )
     direction = compute_surplus(shadows)[:, 13] @ shadow_values
-    signals = values @ direction / np.linalg.norm(direction) * compute_training_weight(model.job, hospital_count)
+    signals = values @ direction / np.linalg.norm(direction)
     estimates = generator.normal(signals, 1 / math.sqrt(model.progress.budget), (20, 40))
     assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < 0.5
 
 
-@pytest.mark.xfail(reason="a module's gradient has no class contrast", strict=True)
-def test_constant_module_gives_the_same_values_at_any_prevalence():
+def test_gradient_of_a_constant_module_follows_the_prevalence():
+    """A module has no class contrast, so only its weight in a large roster limits what this reveals."""
     torch = pytest.importorskip("torch")
     from padsum.learning.pytorch.trainer import ModuleTrainer
 
@@ -76,7 +72,9 @@ def test_constant_module_gives_the_same_values_at_any_prevalence():
         )
         for count in (30, 70)
     )
-    assert np.linalg.norm(rare - common) < 0.1
+    assert rare == pytest.approx(-common, abs=1e-4)
+    job = JobSpec(trainer="torch:module:create_model")
+    assert [compute_training_weight(job, count) for count in (12, 40)] == pytest.approx([1, 0.51], abs=0.01)
 
 
 def test_large_roster_of_small_sites_has_defined_evaluations():

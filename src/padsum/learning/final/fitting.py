@@ -51,14 +51,18 @@ class _NormalClasses:
     def build_calibration(self) -> LabelCalibration:
         deviation = math.sqrt(np.square(self.deviations).mean())
         scale = float(np.clip(np.diff(self.means)[0] / deviation, *_SEPARATION_RANGE)) / deviation
-        balanced = float(self.means @ self.deviations[::-1] / self.deviations.sum())
-        sensitive = float(self.means[1] + self.deviations[1] * special.ndtri(1 - TARGET_SENSITIVITY))
-        return LabelCalibration(scale, -scale * balanced, (balanced, sensitive), NEUTRAL_PREVALENCE)
+        balanced, at_target = self._compute_thresholds()
+        return LabelCalibration(scale, -scale * balanced, (balanced, min(at_target, balanced)), NEUTRAL_PREVALENCE)
 
     def choose_test_thresholds(self) -> Values:
         grid = np.linspace(min(self.means - 4 * self.deviations), max(self.means + 4 * self.deviations), 401)
         quantiles = np.interp(QUANTILE_LEVELS, self.compute_shares(grid).mean(axis=0), grid)
-        return np.sort([*quantiles, *np.repeat(self.build_calibration().thresholds, OPERATING_REPEAT_COUNT)])
+        return np.sort([*quantiles, *np.repeat(self._compute_thresholds(), OPERATING_REPEAT_COUNT)])
+
+    def _compute_thresholds(self) -> tuple[float, float]:
+        """Return the logit at which sensitivity and specificity are equal, and that of TARGET_SENSITIVITY."""
+        balanced = float(self.means @ self.deviations[::-1] / self.deviations.sum())
+        return balanced, float(self.means[1] + self.deviations[1] * special.ndtri(1 - TARGET_SENSITIVITY))
 
 
 def decode_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:

@@ -1,59 +1,77 @@
-"""The built-in head's training values under the hospital bound. journal/decisions/class-contrast.md proves their
-sensitivity.
+"""The built-in head's training values under the hospital bound. docs/privacy.md proves their sensitivity.
 
-Per label, they are a weight times the difference between the classes' means of one vector that reads no label. So no
-model can make their sign follow a prevalence.
+The classes are the labels and "no finding". Each column is a weight times the difference between one class's mean input
+and a weighted mean of all classes' means. A class's weight stops growing at MAX_CLASS_WEIGHT, so above it the expected
+values are independent of the class counts.
 """
 
 import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
-from padsum.learning.head import MAX_UNIT_DIFFERENCE, BuiltinHead
-from padsum.learning.job import JobSpec
-from padsum.learning.privacy.hospital_bound import compute_patient_weight, get_max_norm
+from padsum.learning.head import iterate_batches
 from padsum.learning.trainer import Examples, FloatArray
+from padsum.learning.whitening import Whitening
 
-# P positives give a label a weight of at most P / _POSITIVE_DIVISOR, so one of them moves it by 2 / _POSITIVE_DIVISOR.
-_POSITIVE_DIVISOR: Final = 2.4
-_MAX_CONTRAST_WEIGHT: Final = 16.0  # Hospitals that reach it look alike under every model.
-# With one label, the rest of the sensitivity lets a hospital with almost one class send its mean vector instead.
+MAX_CLASS_WEIGHT: Final = 32.0
+_FULL_FACTOR_SLOPE: Final = 0.4  # That of tanh at about one deviation of the logits.
+# With one label, a hospital with almost one class has no contrast, and sends its signed mean input instead. That term
+# fades out at P N / (P + N) = _ONE_CLASS_PAIR_COUNT, and the contrast gets the rest of the sensitivity.
 _ONE_CLASS_GAIN: Final = 0.075
-_ONE_CLASS_NORM: Final = 0.36
+_ONE_CLASS_NORM: Final = 0.6
 _ONE_CLASS_PAIR_COUNT: Final = 4.0
+_CONTRAST_SHARE: Final = 1 - _ONE_CLASS_GAIN - _ONE_CLASS_NORM / _ONE_CLASS_PAIR_COUNT
 
 
-def sum_class_contrasts(job: JobSpec, parameters: FloatArray, examples: Examples, weights: FloatArray) -> FloatArray:
-    """Return the values (input, label, unit), whose sensitivity is 1 after `limit_values`. `weights` are by row."""
-    head, label_count = BuiltinHead(job), len(job.labels)
-    is_positive, is_negative = examples.labels == 1, examples.labels == 0
-    # A row's squared masses add up to 1 over its positive labels. Both classes get them, and so stay comparable.
-    masses = weights[:, None] / np.sqrt(1.0 + is_positive.sum(axis=1, keepdims=True) - is_positive)
-    positive_masses, negative_masses = masses * is_positive, masses * is_negative
-    positives, negatives = (np.maximum(item.sum(axis=0), 1e-30) for item in (positive_masses, negative_masses))
-    negative_divisor = _compute_negative_divisor(label_count)
-    pair_counts = 1 / (_POSITIVE_DIVISOR / positives + negative_divisor / negatives)
-    label_weights = pair_counts * [compute_patient_weight(count, _MAX_CONTRAST_WEIGHT) for count in pair_counts]
-    factors = label_weights * (positive_masses / positives - negative_masses / negatives)
-    values, (positive_sums, negative_sums) = head.sum_probability_gradients(
-        parameters, examples.features, job.get_clip_norm(), factors, (positive_masses, negative_masses)
-    )
-    # A new vector is at most 1 + |mean| from the mean, where the divisors assume 2. The margin pays for a patient's
-    # effect on this gain and on the weight.
-    counts, radius = positives + negatives, get_max_norm(job, "training") / math.sqrt(label_count) + _ONE_CLASS_NORM
-    mean_norms = np.linalg.norm(positive_sums + negative_sums, axis=0) / counts + MAX_UNIT_DIFFERENCE
-    margins = radius * ((2 * negative_divisor - _POSITIVE_DIVISOR) / counts + 1 / (2 * _MAX_CONTRAST_WEIGHT))
-    values *= (2 / np.minimum(1 + mean_norms + margins, 2)).astype(np.float32)[:, None]
-    if label_count == 1:
-        signed_sums = _ONE_CLASS_GAIN * (positive_sums - negative_sums)
-        signed_sums[-1] = 0  # The bias input's row would only say which class it is.
-        signed_sums *= _ONE_CLASS_NORM / max(float(np.linalg.norm(signed_sums)), _ONE_CLASS_NORM)
-        signed_sums *= np.maximum(1 - positives * negatives / counts / _ONE_CLASS_PAIR_COUNT, 0)
-        values += signed_sums[:, :, None].astype(np.float32) * head.output_weights
-    return values
+def compute_row_factors(logits: FloatArray, influence: float) -> NDArray[np.float64]:
+    """Return factors (row, label) from 1 - `influence` to 1, which are lower where the model is already confident.
+
+    The next contrast then comes from the rows that the model does not yet separate, which corrects a poor whitening.
+    """
+    slopes = 1 - np.square(np.tanh(logits.astype(np.float64)))
+    return np.asarray(1 - influence + influence * np.minimum(slopes / _FULL_FACTOR_SLOPE, 1))
 
 
-def _compute_negative_divisor(label_count: int) -> float:
-    """A patient can be negative in all labels, so several labels share what the positives leave of the sensitivity."""
-    return math.sqrt(label_count / (1 / 4 - 1 / _POSITIVE_DIVISOR**2)) if label_count > 1 else _POSITIVE_DIVISOR
+def sum_class_contrasts(
+    examples: Examples, weights: FloatArray, whitening: Whitening, factors: NDArray[np.float64] | float = 1.0
+) -> NDArray[np.float64]:
+    """Return the values (column, feature), with a sensitivity of 1.
+
+    The `weights` of a patient's rows add up to 1. Each of `factors` (row, label) is in [0, 1], and depends on its own
+    row alone. With one label, the column of "no finding" is omitted, since it is the negative of the label's.
+    """
+    masses, label_count = _compute_class_masses(examples.labels, weights), examples.labels.shape[1]
+    class_masses = masses.sum(axis=0)
+    class_weights = np.minimum(class_masses, MAX_CLASS_WEIGHT)
+    total_weight = max(float(class_weights.sum()), 1e-30)
+    # Over the rows, column c of `shares` gives class_weights[c] times the class's mean.
+    shares = masses * (MAX_CLASS_WEIGHT / np.maximum(class_masses, MAX_CLASS_WEIGHT))
+    coefficients = total_weight * shares - np.outer(shares.sum(axis=1), class_weights)
+    coefficients[:, :label_count] *= factors
+    if label_count > 1:
+        divisor = min(math.sqrt(2) * total_weight, total_weight + MAX_CLASS_WEIGHT / 2)
+        return _sum_inputs(examples, coefficients / (2 * divisor), whitening)
+    coefficients /= 2 * min(total_weight, MAX_CLASS_WEIGHT)
+    if not whitening.center.any():  # An uncentered mean shows the features' common offset instead of the class.
+        return _sum_inputs(examples, coefficients[:, :1], whitening)
+    coefficients[:, 1] = _ONE_CLASS_GAIN * (masses[:, 0] - masses[:, 1])
+    contrast, signed_sum = _sum_inputs(examples, coefficients, whitening)
+    signed_sum *= _ONE_CLASS_NORM / max(float(np.linalg.norm(signed_sum)), _ONE_CLASS_NORM)
+    fading = max(1 - float(class_masses.prod() / max(class_masses.sum(), 1e-30)) / _ONE_CLASS_PAIR_COUNT, 0)
+    return np.array([_CONTRAST_SHARE * contrast + fading * signed_sum])
+
+
+def _sum_inputs(examples: Examples, coefficients: NDArray[np.float64], whitening: Whitening) -> NDArray[np.float64]:
+    total = np.zeros((coefficients.shape[1], examples.features.shape[1]))
+    for rows in iterate_batches(len(examples)):
+        total += coefficients[rows].T @ whitening.compute_unit_inputs(examples.features[rows])
+    return total
+
+
+def _compute_class_masses(labels: NDArray[np.int8], weights: FloatArray) -> NDArray[np.float64]:
+    """Divide each row's weight equally among its classes. A row whose labels are all missing has no class."""
+    is_positive = labels == 1
+    is_member = np.column_stack([is_positive, (labels == 0).any(axis=1) & ~is_positive.any(axis=1)])
+    return np.asarray(is_member * (weights / np.maximum(is_member.sum(axis=1), 1))[:, None], np.float64)

@@ -12,12 +12,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
+from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
-# One label's norm in a training round, with one label and with very many. In the second case less of that norm lies in
-# the direction of the label's prevalence, so that both reveal equally little.
+# The norm of one class contrast: the least, and the most with one label and with several. The more directions the
+# whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
+# hold under a forged statistic (journal/decisions/whitened-head.md).
+_MIN_CONTRAST_NORM: Final = 0.9
+_MAX_CONTRAST_NORMS: Final = (1.2, 1.5)
+_CONTRAST_NORM_PER_DIRECTION: Final = 0.085
+_FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
+# One label's norm in values that a model steers, with one label and with very many. In the second case less of that
+# norm lies in the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
 _MULTI_LABEL_NORM: Final = 1.2
 # A hospital's largest weight in a statistic of one label. Below about twice this, the weight follows the count of the
@@ -55,8 +63,8 @@ def compute_list_weight(job: JobSpec, kind: RoundKind, min_participants: int, ho
 
 
 def compute_training_weight(job: JobSpec, hospital_count: int) -> float:
-    """Return the factor on a hospital's training values in a roster of `hospital_count`."""
-    if not job.clips_patients or job.hospital_level != "label":
+    """Return the factor on a module's gradient in a roster of `hospital_count`."""
+    if not job.has_module or job.hospital_level != "label":
         return 1.0
     # The units of several labels can all be made to detect one, so they get less.
     factor = max(_TRAINING_SHARE_FACTOR / _get_label_factor(job), 1)
@@ -95,10 +103,38 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
     if kind in _MAX_BALANCED_WEIGHTS:
         return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
-    # If each hospital adds all of the noise, a sum has at least this many times the variance.
-    variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-    label_norm = _MULTI_LABEL_NORM - (_MULTI_LABEL_NORM - _SINGLE_LABEL_NORM) / len(job.labels)
-    return label_norm * math.sqrt(len(job.labels) * variance_factor)
+    if job.balances_classes:
+        return compute_contrast_norm(job, job.feature_count) * math.sqrt(BuiltinHead(job).value_shape[0])
+    return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
+
+
+def compute_model_influence(hospital_count: int) -> float:
+    """Return the share of a row's weight in the class contrasts that the model decides, in a roster of this size.
+
+    A small roster's moment is too noisy to whiten alone. A larger one gives a forged model no influence at all.
+    """
+    share = (_FIXED_CONTRAST_HOSPITAL_COUNT - hospital_count) / (
+        _FIXED_CONTRAST_HOSPITAL_COUNT - FULL_WEIGHT_HOSPITAL_COUNT
+    )
+    return min(max(share, 0.0), 1.0)
+
+
+def compute_contrast_norm(job: JobSpec, effective_rank: float, influence: float = 0.0) -> float:
+    """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions."""
+    if job.hospital_level == "vector":
+        return 1 / math.sqrt(BuiltinHead(job).value_shape[0])
+    norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), _MIN_CONTRAST_NORM)
+    max_norm = (1 - influence) * _MAX_CONTRAST_NORMS[len(job.labels) > 1] + influence * _get_steered_norm(job)
+    return min(norm, max_norm) * math.sqrt(_get_variance_factor(job))
+
+
+def _get_steered_norm(job: JobSpec) -> float:
+    return _MULTI_LABEL_NORM - (_MULTI_LABEL_NORM - _SINGLE_LABEL_NORM) / len(job.labels)
+
+
+def _get_variance_factor(job: JobSpec) -> int:
+    """If each hospital adds all of the noise, a sum has at least this many times the variance."""
+    return 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
 
 
 def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, patient_count: int) -> None:
@@ -109,7 +145,11 @@ def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, pa
     """
     if job.hospital_level == "off":
         groups *= compute_patient_weight(patient_count, get_max_norm(job, kind))
-        return
-    radius = get_max_norm(job, kind) / math.sqrt(groups.shape[1])
+    else:
+        project_groups(groups, get_max_norm(job, kind) / math.sqrt(groups.shape[1]))
+
+
+def project_groups(groups: NDArray[np.floating], radius: float) -> None:
+    """Scale the values at each index of the middle one of three axes, in place, to a norm of at most `radius`."""
     norms = np.sqrt(np.einsum("igj,igj->ig", groups, groups).sum(axis=0, dtype=np.float64))
     groups *= (radius / np.maximum(norms, radius)).astype(groups.dtype)[:, None]

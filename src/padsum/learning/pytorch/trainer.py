@@ -20,7 +20,9 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.func import vmap
 
-from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
+from padsum.learning.feature_statistic.estimate import STATISTIC_NAME, read_statistic
+from padsum.learning.feature_statistic.values import COUNT_WEIGHT, FEATURE_WEIGHT
+from padsum.learning.job import find_whitened_tensor
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
 from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
@@ -28,6 +30,7 @@ from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClippe
 from padsum.learning.pytorch.network import Network, TorchModel
 from padsum.learning.pytorch.tracing import trace_function
 from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescription, TrainerContext, TrainerError
+from padsum.learning.whitening import Whitening
 
 MAX_CACHE_BYTES: Final = 4 * 2**30
 # Larger batches need more padding, and smaller ones more calls (journal/decisions/patient-independence.md).
@@ -143,15 +146,23 @@ class ModuleTrainer:
             inputs, lambda batch, rows: self._compute_gradients(tensors, batch, _gather_rows(labels, rows))
         )
 
+        whitening = _decode_whitening(clip.statistic, self._description.feature_count)
+        whitened = find_whitened_tensor(self._description.tensors)
+
+        def sum_rows(gradients: Tensors, layer_inputs: Tensors, row_weights: Tensor) -> Tensors:
+            if whitened is not None:
+                rows = layer_inputs if whitened.name in layer_inputs else gradients
+                rows[whitened.name] = _whiten_rows(rows[whitened.name], whitening)
+            return self._clipper.sum_rows(gradients, layer_inputs, row_weights, clip.clip_norm)
+
         def sum_group(group: list[tuple[RowIndices, tuple[Tensors, Tensors]]]) -> Tensors:
             if len(group) == 1:  # Large gradients are not worth a copy without the padding.
                 rows, (gradients, layer_inputs) = group[0]
-                return self._clipper.sum_rows(gradients, layer_inputs, _gather_rows(weights, rows), clip.clip_norm)
+                return sum_rows(gradients, layer_inputs, _gather_rows(weights, rows))
             row_indices = np.concatenate([rows[rows != PADDING] for rows, _ in group])
             indices = [torch.from_numpy(np.flatnonzero(rows != PADDING)) for rows, _ in group]
             gradients, layer_inputs = (_join_rows([item[side] for _, item in group], indices) for side in (0, 1))
-            row_weights = torch.tensor(weights[row_indices])
-            return self._clipper.sum_rows(gradients, layer_inputs, row_weights, clip.clip_norm)
+            return sum_rows(gradients, layer_inputs, torch.tensor(weights[row_indices]))
 
         with torch.no_grad():
             sums = _add_tensors(map(sum_group, iter(lambda: list(islice(results, group_length)), [])))
@@ -297,6 +308,18 @@ def _fold_parametrizations(module: nn.Module) -> Iterator[None]:
                 vars(layer)["forward"] = layer().detach().clone
                 stack.callback(vars(layer).pop, "forward")
         yield
+
+
+def _decode_whitening(statistic: bytes, feature_count: int) -> Whitening:
+    arrays = {STATISTIC_NAME: np.frombuffer(statistic, np.float32)} if statistic else {}
+    return Whitening(read_statistic(arrays, feature_count), feature_count)
+
+
+def _whiten_rows(rows: Tensor, whitening: Whitening) -> Tensor:
+    """Each of `rows` is one image's input to a matrix, or its gradient. One that is not finite stays so."""
+    with np.errstate(all="ignore"):
+        result = whitening.scale_rows(rows.numpy().reshape(-1, len(whitening.center)), whitening.gains)
+    return torch.tensor(result).view(rows.shape)
 
 
 def _sum_over_labels(loss: Any) -> Any:

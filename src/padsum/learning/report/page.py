@@ -195,7 +195,7 @@ def _add_metrics(
     text = (
         "The AUPRC, the Brier score and all probabilities hold at the assumed prevalence. A figure that is mostly "
         "noise is unavailable. Calibration and thresholds come from the federation's validation split: there, the "
-        "balanced threshold has a likelihood ratio of 1, and the sensitive one gives sensitivity 0.9."
+        "balanced threshold has a likelihood ratio of 1, and the sensitive one a sensitivity of at least 0.9."
     )
     add_element(body, "p", text)
     rows = [
