@@ -189,6 +189,6 @@ def test_doctor_refuses_a_data_set_without_a_label_policy(config):
 
 def test_status_shows_no_lifetime_epsilon_after_a_job_without_privacy(config):
     contributor = build_contributor(config.data_directory, privacy=NO_PRIVACY)
-    for privacy, expected_text in ((PrivacySettings(), "lifetime epsilon 0."), (NO_PRIVACY, "UNBOUNDED after 1 job ")):
+    for privacy, expected_text in ((PrivacySettings(), "lifetime epsilon 2."), (NO_PRIVACY, "UNBOUNDED after 1 job ")):
         upload_update(contributor, create_model(build_job(privacy=privacy)))
         assert expected_text in format_site_status(build_site_status(config, DaemonStatus(), "stopped"))

@@ -29,9 +29,9 @@ def estimate_from_sites(feature_count, column_count, patient_count, site_count):
 
 
 @pytest.mark.parametrize("feature_count", [64, 384, 576, 2048, MAX_FEATURE_COUNT])
-def test_the_leading_direction_is_found_within_the_length_of_a_default_round(feature_count):
+def test_the_leading_direction_is_found_with_the_key_of_a_default_round(feature_count):
     column_count = choose_column_count(feature_count, 150_000)
-    assert CenteringLayout(feature_count, column_count).length < 152_000
+    assert CenteringLayout(feature_count, column_count).length < 76_000
     direction, center, statistic = estimate_from_sites(feature_count, column_count, 400, 200)
     assert abs(statistic.directions[0] @ direction) > 0.95
     assert 0.1 < statistic.variances[0] / feature_count < 0.4
@@ -64,7 +64,7 @@ def test_any_sum_gives_bounded_values(feature_count, column_count, pattern, step
     np.testing.assert_array_equal(statistic.pack_values(), packed)
 
 
-@pytest.mark.parametrize(("column_count", "expected_digest"), [(96, "125e813b13e1b838"), (40, "b036a5ef08e1caf5")])
+@pytest.mark.parametrize(("column_count", "expected_digest"), [(96, "c086103f41172776"), (40, "b036a5ef08e1caf5")])
 def test_the_estimate_has_the_same_bits_on_every_machine(column_count, expected_digest):
     layout = CenteringLayout(96, column_count)
     total = np.frombuffer(hashlib.shake_128(b"total").digest(layout.length), np.int8).astype(np.int32)
@@ -73,9 +73,10 @@ def test_the_estimate_has_the_same_bits_on_every_machine(column_count, expected_
     assert hashlib.sha256(statistic.pack_values().astype("<f4")).hexdigest()[:16] == expected_digest
 
 
-def test_the_layout_keeps_norms_and_spreads_a_large_value():
-    layout, values = CenteringLayout(100, 100), np.ones(10_101)
-    values[500] = 300
+@pytest.mark.parametrize("column_count", [100, 60])
+def test_the_layout_keeps_norms_and_spreads_a_large_value(column_count):
+    layout, row = CenteringLayout(100, column_count), np.linspace(-1, 1, 100)
+    values = np.concatenate([row, [300], np.outer(row, row[:column_count]).ravel()])
     spread = layout.spread_values(values)
     assert np.linalg.norm(spread) == pytest.approx(np.linalg.norm(values))
     assert np.abs(spread).max() < 10

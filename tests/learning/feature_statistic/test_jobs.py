@@ -116,6 +116,6 @@ def test_a_weaker_job_releases_no_weaker_statistic_for_later_ones(privacy):
 
 
 @pytest.mark.parametrize("fields", [{}, {"feature_count": 16_384}, {"coordinate_fraction": 0.01}, {"bits": 2}])
-def test_the_round_has_about_the_bytes_of_the_largest_other_round(fields):
+def test_the_round_has_about_the_key_of_the_largest_other_round(fields):
     job = JobSpec(**fields)
-    assert create_model(job).task.length < max(get_training_task(job).length * job.bits / 8, STATISTIC_LENGTH) + 2048
+    assert create_model(job).task.length < max(get_training_task(job).length * job.bits / 16, STATISTIC_LENGTH) + 2048

@@ -25,7 +25,8 @@ class CenteringLayout:
     """A few values can be a hundred times the others, so an orthogonal transform spreads each over a block.
 
     The transform is the Walsh-Hadamard transform after public sign flips. Each block also has zeros, whose sum is
-    noise alone unless a hospital has sent garbage. The moment has `column_count` columns.
+    noise alone unless a hospital has sent garbage. The moment has `column_count` columns. A square one is symmetric,
+    and sent as its upper triangle, at a scale that keeps its norm.
     """
 
     feature_count: int
@@ -44,24 +45,43 @@ class CenteringLayout:
         return self._block_count * _CHECK_COUNT
 
     @property
+    def _packed_count(self) -> int:
+        return self.value_count - math.comb(self.feature_count, 2) * (self.column_count == self.feature_count)
+
+    @property
     def _block_count(self) -> int:
-        return max(math.ceil(self.value_count / _BLOCK_VALUE_COUNT), _MIN_BLOCK_COUNT)
+        return max(math.ceil(self._packed_count / _BLOCK_VALUE_COUNT), _MIN_BLOCK_COUNT)
 
     def spread_values(self, values: NDArray[np.floating]) -> Floats:
-        padding = self.check_count, self.length - self.check_count - self.value_count
-        return _apply_hadamard_transform(np.pad(values * get_sketch_signs(self.value_count, 0), padding))
+        indices, factors = self._build_packing()
+        return _apply_hadamard_transform(np.asarray(np.bincount(indices, values * factors, self.length), np.float64))
 
     def decode_total(self, total: IntegerVector, step: float) -> tuple[Floats, float]:
         """Return the summed values and the deviation of their noise, which is measured on the zeros."""
-        checks, values = np.split(_apply_hadamard_transform(total.astype(np.float64)) * step, [self.check_count])
-        deviation = math.sqrt(math.fsum(checks * checks) / self.check_count)
-        return values[: self.value_count] * get_sketch_signs(self.value_count, 0), deviation
+        packed, (indices, factors) = _apply_hadamard_transform(total.astype(np.float64)) * step, self._build_packing()
+        checks = packed[: self.check_count]
+        return packed[indices] * factors, math.sqrt(math.fsum(checks * checks) / self.check_count)
+
+    def _build_packing(self) -> tuple[NDArray[np.intp], Floats]:
+        """Return each value's index before the transform, and its factor. Mirrored values share an index."""
+        indices = np.arange(self.value_count)
+        if self.column_count == self.feature_count:
+            matrix = indices[self.feature_count + 1 :].reshape(self.feature_count, -1)
+            rows, columns = np.triu_indices(self.feature_count)
+            matrix[rows, columns] = matrix[columns, rows] = np.arange(self.feature_count + 1, self._packed_count)
+        factors = get_sketch_signs(self._packed_count, 0) / np.sqrt(np.bincount(indices))
+        return indices + self.check_count, factors[indices]
 
 
-def choose_column_count(feature_count: int, max_length: int) -> int:
-    """Return the most columns that fit into `max_length` symbols, rounded up to whole blocks."""
-    block_count = max(math.ceil(max_length / _BLOCK_LENGTH), _MIN_BLOCK_COUNT)
-    return min(max((block_count * _BLOCK_VALUE_COUNT - 1) // feature_count - 1, 0), feature_count)
+def choose_column_count(feature_count: int, training_length: int) -> int:
+    """Return the most columns that take the key of a training round with `training_length` int8 values.
+
+    An overflow would lose the statistic, so its round has the worst-case field, with up to twice the key per value.
+    """
+    block_count = max(math.ceil(training_length / 2 / _BLOCK_LENGTH), _MIN_BLOCK_COUNT)
+    if CenteringLayout(feature_count, feature_count).length <= block_count * _BLOCK_LENGTH:
+        return feature_count
+    return max((block_count * _BLOCK_VALUE_COUNT - 1) // feature_count - 1, 0)
 
 
 def _apply_hadamard_transform(values: Floats) -> Floats:

@@ -1,0 +1,81 @@
+# The center and the moment are released once
+
+## Problem
+
+Whitening is the largest single gain for the private head: 0.648 to 0.72 at 14 labels and 2,500 patients per site. It needs the features' covariance.
+Up to 0.4.0 every job had its own centering round, with repeats at a lower weight. That cannot carry over to a moment. Correlation of the best observer's
+estimate with one hospital's surplus of positives (the estimators of `benchmarks/weight_schedules.py`, 40 hospitals, three seeds):
+
+| Cohort | One sum | Two sums whose lists differ by that hospital |
+|---|---|---|
+| One label at 2% | 0.00 | 0.20 (0.12 to 0.34) |
+| The commonest of 14 correlated labels | 0.06 | 0.82 (0.69 to 0.93) |
+
+So there must be one sum, ever, even if the coordinators lie. But a dropout or a failover must not use it up.
+
+## The release rule
+
+A site cannot see whether a round that it has uploaded in was unmasked. The rejected options were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| A site uploads once | A failover during the uploads loses the statistic for good. |
+| It uploads until it has seen a `Close` | Liars unmask with a small holder set, tell nobody else, and ask again. |
+| Repeats have the same noise | The difference of two lists is then one site's values, with only its share of the noise. |
+| Repeats have the same noise and the same list | Safe, but one dropout blocks the list for good. |
+| Only holders record the list | Two holder sets need not intersect, and 40 hubs are no majority of 1,000 sites. |
+| Every listed site must confirm | One dropout after `Close` loses it. |
+| **More than (N+T)/2 listed sites record and confirm** | Chosen. It reuses the MACs of `Confirm`, and adds no round trip. |
+
+The center and the moment share one round, since the moment of pair differences needs no center. Two rounds would have two lists and a half-released state.
+
+Because at most one attempt is revealed, all attempts of a job cost one charge. A charge per process was the first idea; nine crashes would have spent the whole budget.
+Without `JobAccount.has_trained`, liars could let training pay first and then get the statistic free.
+
+A closed round that fails is final, so it gets more spares and the plan's whole timeout. The first version raised the survival probabilities to the power 300.
+After one lost round they all underflowed, and the planner reported a key shortage for ever. They are now relative to the best spare count.
+
+**What got worse:** a fault that passes the probes, or the loss of more holders than spares after `Close`, used to cost a repeat at a third of the weight. It now costs the statistic.
+
+## Giving up, and approval
+
+The model must learn deterministically that a job goes on without the statistic. A round with a weight limit below 1 does that: it is noise only, and no site declines it.
+Sites that have already contributed, or have not approved, report a weight of 0, so the leader needs no state about lost statistics.
+Giving up at once would have lost the statistic in most first jobs, whose hospitals are still connecting; the round waits as long as an evaluation does.
+
+A separate job for the statistic would need a queue, and a second signature for `padsum init`. A separate approval code inside the job needs neither.
+
+## Storage
+
+| Option | Verdict |
+|---|---|
+| A new log entry with a pinned blob | Pruning, backup, restore and transfer would each need a case. |
+| **An array in the model** | Chosen. Every job's last model is already kept for ever. The leader copies it into a new job. |
+
+A signed digest of a reused statistic would add little: the operator would have it on the leader's word, and no sensitivity depends on it.
+
+Centers of earlier releases have no moment, no enforced list and no record at the sites. Counting them would leave every upgraded federation unwhitened.
+Ignoring them adds one more center to those that each earlier job has released.
+
+## Arithmetic
+
+AUC of a NumPy prototype of the linear head; 384 features, 40 hospitals, means of three seeds, with fresh noise in each cell:
+
+| Moment | 14 labels, 2,500 patients | 1 label, 2,500 | 14 labels, 150 |
+|---|---|---|---|
+| None | 0.648 | 0.692 | 0.610 |
+| Whole matrix, 500 pairs, scaled by the largest possible count | 0.718 | 0.740 | 0.620 |
+| Whole matrix, 500 pairs, scaled by its trace | 0.720 | 0.739 | 0.616 |
+| **The same, 1,000 pairs** | 0.723 | 0.742 | 0.614 |
+| The same, 4,000 pairs | 0.723 | 0.741 | 0.619 |
+| Count sketch with 260; 73; 24; 5 columns | 0.720; 0.720; 0.709; 0.680 | 0.741; 0.739; 0.732; 0.707 | 0.621; 0.619; 0.620; 0.616 |
+
+The whole matrix of 16,384 features has 134 million values. A fifth of the columns loses 0.003, so a sketch serves every size with one code path. Diagonal blocks were not
+tried: the strong directions span all features. The round needs the worst-case field, since an overflow would be final. It first had the length of a training round,
+and so up to twice its key, which could have stalled a job on slow links. Half the length, with only the upper triangle, still holds 384 features whole.
+
+One diagonal value can be 100, where int8 with shared noise reaches 13. Repeats, as in evaluations, do not fit. A Hadamard transform spreads it, and a few zeros
+in each block expose garbage.
+
+LAPACK's bits differ between CPUs, and the training step needs the directions inside the hashed model. `eigenpairs.py` uses only elementwise operations: 0.2 s once, at
+384 features. Its digests were equal under three OpenBLAS kernels, on one x86 machine.
