@@ -159,7 +159,7 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
             run_padsum("restore", directory / name, backup_directory, "--allow-incomplete-model")
         # The hospitals connect after the election, to a leader that opens no sessions.
         cluster.start(COORDINATOR_NAMES)
-        wait_until(lambda: "to compare the restored log" in run_recovery(), "a leader is elected")
+        wait_until(lambda: "to compare the coordinators' log" in run_recovery(), "a leader is elected")
         cluster.start()
         wait_until(lambda: "Hospitals have seen the job as paused" in run_recovery("--discard-job"), "it is listed")
         assert "pass --discard-job" in run_padsum("recover", directory, "--yes", expected_exit_code=1).stderr

@@ -47,7 +47,7 @@ from tests.support.aggregates import build_aggregate
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.planting import plant_wrappers
 from tests.support.read_errors import fail_reads
-from tests.support.replicas import HOSPITAL_IDS, close_round, commit_and_store
+from tests.support.replicas import HOSPITAL_IDS, close_round, commit_and_store, verify_log
 from tests.support.waiting import wait_until_async
 
 
@@ -304,6 +304,7 @@ async def test_backup_reports_an_archived_model_that_is_lost_everywhere(cluster,
     manifest = await create_backup(operator, backup_directory)
 
     assert (manifest.saved_round_count, manifest.lost_file_count, manifest.missing_model_count) == (3, 1, 1)
+    await verify_log(cluster.replicas[(await cluster.find_leader())[0]])
     assert await apply_retention(operator, backup_directory, 0) == manifest.round_id
     await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
     cluster.get_blob_path(0, digest).write_bytes(b"model")
