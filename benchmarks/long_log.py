@@ -18,7 +18,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
-from padsum.protocol.log import Entry, JobChanged, RoundClosed, RoundOpened, RoundSaved
+from padsum.protocol.log import ENTRY_FORMAT_VERSION, Entry, JobChanged, RoundClosed, RoundSaved, RoundsReserved
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.replication.records import Ballot, LogRecord
@@ -34,11 +34,12 @@ def create_centered_model(round_count):
 
 
 def iterate_bodies(model, round_ids):
-    layout, nonces = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS), dict.fromkeys(HOSPITAL_IDS, bytes(16))
+    layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
     yield JobChanged("running", model.digest, True)
+    yield RoundsReserved(round_ids[0], len(round_ids))
     for round_id in round_ids:
-        yield RoundOpened(RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, nonces, 25.0))
-        yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST)
+        plan = RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, DIGEST, 25.0)
+        yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST, plan)
         yield RoundSaved(round_id, HOSPITAL_IDS, 1, DIGEST, DIGEST, False, encoding=b"")
     yield JobChanged("stopped", model.digest, False)
 
@@ -50,7 +51,7 @@ async def write_backup(directory, round_count, job_count):
             model, records = create_centered_model(job_round_count), []
             index, entry_hash = store.head_state.index, store.head_state.head_hash
             for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
-                entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64))
+                entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64), ENTRY_FORMAT_VERSION)
                 records.append(LogRecord(entry, Ballot(), index))
                 index, entry_hash = entry.index, entry.entry_hash
             await store.append_records(records, {model.digest: model.serialize()})

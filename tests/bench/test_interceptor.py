@@ -32,7 +32,7 @@ STEP_NAMES = [
 def build_round(round_id, holder_ids=(0, 1)):
     """Return the messages of a round as (name, whether the hospital sends it, message)."""
     layout = Layout("striped", (0, 1), holder_ids)
-    plan = RoundPlan(round_id, 1, 1, b"", Task("task", 1, 1), Policy(1, 11), layout, {}, 25.0)
+    plan = RoundPlan(round_id, 1, 1, b"", Task("task", 1, 1), Policy(1, 11), layout, b"", 25.0)
     own, other = (round_messages.Manifests(round_id, (sender_id,), ((),), (b"",), b"", b"") for sender_id in (0, 1))
     entry = Entry(1, b"", 1, 0, 0.0, RoundClosed(round_id, b"", (0, 1), b""))
     steps = [

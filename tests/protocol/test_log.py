@@ -117,8 +117,10 @@ def test_rounds_are_ordered_only_within_their_job():
 
 
 def test_first_change_after_an_upgrade_names_the_job_and_keeps_its_implicit_reservation():
-    old_bodies = replace(JOB, job_id=""), log.RoundsReserved(1), close_round(3, ""), save_round(3, job_id="")
-    state = extend_log(log.LogState(), *old_bodies, log.JobChanged("stopped", b"next model", False, JOB_ID))
+    state, reservation = log.LogState(), {"type": "RoundsReserved", "first_round_id": 1}
+    for body in (replace(JOB, job_id=""), reservation, close_round(3, ""), save_round(3, job_id="")):
+        state = log.apply_entry(state, log.Entry(state.index + 1, state.head_hash, 1, 0, 0.0, log.encode_body(body)))
+    state = extend_log(state, log.JobChanged("stopped", b"next model", False, JOB_ID))
     assert (list(state.jobs), state.job.version.round_id, state.next_round_id) == ([JOB_ID], 3, 7)
 
 
@@ -156,3 +158,13 @@ def test_malformed_body_is_refused_with_its_entry():
     content = msgspec.msgpack.encode(create_entry(apply_bodies(), log.TermStarted()))
     with pytest.raises(msgspec.DecodeError, match="is malformed"):
         msgspec.msgpack.decode(content.replace(b"TermStarted", b"TermUnknown"), type=log.Entry)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [(b"format_version\x02", b"format_version\x03", "format_version"), (b"job_id", b"job_ix", "job_ix")],
+)
+def test_entry_of_a_later_release_is_refused(old, new, message):
+    content = msgspec.msgpack.encode(create_entry(apply_bodies(), abandon_round(1)))
+    with pytest.raises(msgspec.DecodeError, match=message):
+        msgspec.msgpack.decode(content.replace(old, new), type=log.Entry)

@@ -31,8 +31,8 @@ async def test_commit_follows_majority_fsync_and_leaves_nothing_behind(cluster):
     )
 
     _, leadership = await cluster.find_leader()
-    with pytest.raises(LogError, match="job_id=a1"):
-        await leadership.commit(RoundAbandoned(99, "test", job_id="a1"))
+    with pytest.raises(LogError, match="round_id=99"):
+        await leadership.commit(RoundAbandoned(99, "test"))
     await asyncio.gather(*(leadership.confirm() for _ in range(200)))
 
 

@@ -62,11 +62,11 @@ class Log(ReplicaStore):
         return await self.commit(JobChanged("running", compute_digest(model), True), model)
 
     async def save_round(self, has_checkpoint=False, padding=b""):
-        plan = build_opening(self.state.last_round_id + 1).plan
-        await self.commit(build_opening(plan.round_id))
-        await self.commit(RoundClosed(plan.round_id, plan.plan_hash, HOSPITAL_IDS, b""))
-        aggregate, model = f"{self.directory.name} {plan.round_id}".encode() + padding, self.build_model(plan.round_id)
-        body = RoundSaved(plan.round_id, HOSPITAL_IDS, 1, *map(compute_digest, (aggregate, model)), has_checkpoint)
+        round_id = self.state.next_round_id
+        await self.commit(build_opening(round_id))
+        await self.commit(RoundClosed(round_id, bytes(32), HOSPITAL_IDS, b""))
+        aggregate, model = f"{self.directory.name} {round_id}".encode() + padding, self.build_model(round_id)
+        body = RoundSaved(round_id, HOSPITAL_IDS, 1, *map(compute_digest, (aggregate, model)), has_checkpoint)
         return await self.commit(body, aggregate, model)
 
     def build_model(self, round_id):

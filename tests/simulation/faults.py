@@ -368,12 +368,14 @@ class Faults:
             with mock.patch.object(term.dispatcher, "send_message", wraps=send_message) as recorder:
                 while not (calls := [call for call in recorder.call_args_list if isinstance(call.args[1], Open)]):
                     await asyncio.sleep(0.002)
-            round_ = term.leader.rounds[calls[0].args[1].plan.round_id]
+            if (round_ := term.leader.rounds.get(calls[0].args[1].plan.round_id)) is None:
+                return
             round_._failure_reason = "the leader lies"
             async with term.quiesce_rounds():
                 await asyncio.sleep(duration_s)
-                for call in calls:
-                    send_message(*call.args)
+                with mock.patch.object(term.dispatcher, "_start_round"):
+                    for call in calls:
+                        send_message(*call.args)
 
         self._run_at_leaders(replay_plan)
 

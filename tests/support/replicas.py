@@ -14,12 +14,8 @@ from padsum.coordinator.archive import Archive
 from padsum.coordinator.maintenance_requests import MaintenanceRequest, PruneAggregates
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.retention import prune_aggregates
-from padsum.masking.layout import Layout
-from padsum.masking.policy import Policy
-from padsum.masking.task import Task
 from padsum.operations.provision import provision_federation
-from padsum.protocol.log import JobChanged, RoundClosed, RoundOpened, RoundSaved
-from padsum.protocol.plan import RoundPlan
+from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved, RoundsReserved
 from padsum.protocol.signing import compute_digest
 from padsum.replication.disk import Disk
 from padsum.replication.environment import Environment
@@ -35,9 +31,8 @@ HOSPITAL_IDS = tuple(range(11))
 AGGREGATE_HEADER = b"PSAG\x01\x01\0\0"
 
 
-def build_opening(round_id, term=1):
-    layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
-    return RoundOpened(RoundPlan(round_id, term, 1, b"", Task("test", 1, 1), Policy(1, 11), layout, {}, 25.0))
+def build_opening(round_id):
+    return RoundsReserved(round_id, 1)
 
 
 async def commit_and_store(leadership, body, blobs=()):
@@ -53,9 +48,9 @@ async def close_round(replica, leadership, size_bytes=2000):
         model = os.urandom(100)
         await leadership.commit(JobChanged("running", compute_digest(model), True), [model])
     if not replica.state.closed_entries:
-        opening, masked_sum = build_opening(replica.state.last_round_id + 1, leadership.term), os.urandom(size_bytes)
+        opening, masked_sum = build_opening(replica.state.next_round_id), os.urandom(size_bytes)
         await leadership.commit(opening)
-        closing = RoundClosed(opening.plan.round_id, opening.plan.plan_hash, HOSPITAL_IDS, compute_digest(masked_sum))
+        closing = RoundClosed(opening.first_round_id, bytes(32), HOSPITAL_IDS, compute_digest(masked_sum))
         await commit_and_store(leadership, closing, [masked_sum])
     return replica.state.closed_entries[0]
 

@@ -310,7 +310,7 @@ class RoundReplica(Replica[Entry, LogState]):
         return self._term
 
     async def get_log_position(self, index: int | None) -> LogPosition:
-        """By default, return the last committed entry that neither opens nor closes a round.
+        """By default, return the last committed entry that does not close a round.
 
         A given `index` may be unconfirmed here, although a backup holds it. If it is past the end, return the end.
         """
@@ -318,7 +318,7 @@ class RoundReplica(Replica[Entry, LogState]):
             raise ReplicationError(f"{self._config.name} knows of no committed entry")
         if index is None:
             index = self.state.index
-            while isinstance((await self.read_entries(index, 1))[0].body, log.RoundOpened | log.RoundClosed):
+            while isinstance((await self.read_entries(index, 1))[0].body, log.RoundClosed):
                 index -= 1
         if index > self.state.index:
             return self._store.get_snapshot(min(index, self._store.head_state.index)).position

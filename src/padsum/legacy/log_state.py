@@ -6,8 +6,6 @@ import msgspec
 
 # Their entries name no job, and the ID of a pruned one may be unknown.
 UNNAMED_JOB_ID = ""
-# Their leaders could open this many IDs beyond the last one in the log.
-IMPLICIT_RESERVATION_COUNT = 3
 # The last format of a segment with such a header.
 LAST_SEGMENT_FORMAT_VERSION = 3
 

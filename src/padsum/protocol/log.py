@@ -1,12 +1,13 @@
 """The hash-chained round log: its entries and the state that they add up to."""
 
 from functools import cached_property
-from typing import Literal, cast
+from typing import Final, Literal, cast
 
 import msgspec
 from msgspec.structs import replace
 
-from padsum.legacy.log_state import IMPLICIT_RESERVATION_COUNT, UNNAMED_JOB_ID
+from padsum.legacy.entries import IMPLICIT_RESERVATION_COUNT, upgrade_body
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.masking.id_sets import Ids
 from padsum.protocol.costs import PrivacyCosts, RoundCost
 from padsum.protocol.errors import LogError, ProtocolError
@@ -18,9 +19,10 @@ from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 JobStatus = Literal["running", "paused", "stopped"]
 MAX_JOB_IMPORT_COUNT = 16
+ENTRY_FORMAT_VERSION: Final = 2
 
 
-class BaseBody(msgspec.Struct, frozen=True, tag=True):
+class BaseBody(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     pass
 
 
@@ -28,17 +30,11 @@ class RoundsReserved(BaseBody, frozen=True):
     """Lets this term's leader open `count` rounds, of any job. No leader has had an ID from `first_round_id` on."""
 
     first_round_id: int
-    count: int = IMPLICIT_RESERVATION_COUNT
-
-
-class RoundOpened(BaseBody, frozen=True):
-    """Only in logs of the first release, which committed each plan by itself."""
-
-    plan: RoundPlan
+    count: int
 
 
 class RoundClosed(BaseBody, frozen=True):
-    """The blob `masked_sum_digest` is needed only until the round ends. `plan` is unset after a RoundOpened entry.
+    """The blob `masked_sum_digest` is needed only until the round ends. Release 0.1.0 did not record `plan`.
 
     `import_ids` names, by hospital ID, the data sets that the job reads for the first time in this round.
     """
@@ -155,7 +151,7 @@ class JobArchived(BaseBody, frozen=True):
     model_digest: bytes
 
 
-RoundBody = RoundsReserved | RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
+RoundBody = RoundsReserved | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned | JobArchived
 Body = RoundBody | JobChanged | CostsMigrated | RosterChanged | ReplicationBody
 
@@ -176,6 +172,8 @@ class Entry(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     wall_time: float
     encoded_body: msgspec.Raw = msgspec.field(name="body")
     signature: bytes = b""
+    # Unset in entries of releases up to 0.4.0.
+    format_version: Literal[2] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         # A decoded Raw is a view, which would keep its whole frame or segment in memory.
@@ -187,7 +185,7 @@ class Entry(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
 
     @cached_property
     def body(self) -> Body:
-        body: Body = _decode_body(self.encoded_body)
+        body: Body = _decode_body(self.encoded_body if self.format_version else upgrade_body(self.encoded_body))
         return body
 
     @cached_property
@@ -333,7 +331,16 @@ def encode_body(body: Body | msgspec.Raw) -> msgspec.Raw:
 def create_entry(
     state: LogState, body: Body, term: int, coordinator_id: int, wall_time: float, signer: Signer
 ) -> Entry:
-    entry = Entry(state.index + 1, state.head_hash, term, coordinator_id, float(wall_time), encode_body(body))
+    entry = Entry(
+        state.index + 1,
+        state.head_hash,
+        term,
+        coordinator_id,
+        float(wall_time),
+        encode_body(body),
+        b"",
+        ENTRY_FORMAT_VERSION,
+    )
     return replace(entry, signature=signer.sign("entry", entry))
 
 
@@ -356,20 +363,14 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
     """Like `apply_entry`, for a reader that skips the entries of replication and so cannot follow the hash chain."""
     state = replace(state, index=entry.index, head_hash=entry.entry_hash)
     match body := entry.body:
-        case RoundsReserved(first_round_id, count):
-            if first_round_id < state.next_round_id:
-                raise LogError(f"first_round_id={first_round_id} is below next_round_id={state.next_round_id}")
-            if entry.term != state.reserved_term:
-                state = _skip_round_ids(state, first_round_id - 1)
-            return replace(state, reserved_round_id=first_round_id + count - 1, reserved_term=entry.term)
-        case RoundOpened(plan):
-            return replace(state, reserved_round_id=max(state.reserved_round_id, plan.round_id))
+        case RoundsReserved():
+            return _apply_reservation(state, entry, body)
         case RoundClosed():
             return _apply_closed_round(state, entry, body)
         case RoundSaved():
             return _apply_saved_round(state, entry, body)
         case RoundAbandoned():
-            return _apply_abandoned_round(state, body)
+            return _apply_abandoned_round(state, entry, body)
         case JobChanged():
             return _apply_job_change(state, entry, body)
         case CostsMigrated(costs):
@@ -441,12 +442,20 @@ def _skip_round_ids(state: LogState, round_id_floor: int) -> LogState:
     return replace(state, jobs=jobs, round_id_floor=round_id_floor)
 
 
-def _use_round_id(state: LogState, body: RoundClosed | RoundAbandoned) -> LogState:
-    """Apply the first entry of a round."""
+def _apply_reservation(state: LogState, entry: Entry, body: RoundsReserved) -> LogState:
+    if entry.format_version and body.first_round_id < state.next_round_id:
+        raise LogError(f"first_round_id={body.first_round_id} is below next_round_id={state.next_round_id}")
+    if entry.term != state.reserved_term:
+        state = _skip_round_ids(state, body.first_round_id - 1)
+    return replace(state, reserved_round_id=body.first_round_id + body.count - 1, reserved_term=entry.term)
+
+
+def _use_round_id(state: LogState, entry: Entry, body: RoundClosed | RoundAbandoned) -> LogState:
+    """Apply the first entry of a round. An earlier release has checked its IDs by its own rule."""
     job, round_id = _require_job(state, body.job_id), body.round_id
     if any(round_id in other.active_round_ids for other in state.jobs.values()):
         raise LogError(f"round_id={round_id} is already closed")
-    if body.job_id == UNNAMED_JOB_ID:
+    if not entry.format_version:
         state = replace(state, reserved_round_id=max(state.reserved_round_id, round_id + IMPLICIT_RESERVATION_COUNT))
     elif not (last_round_id := max(job.last_round_id, state.round_id_floor)) < round_id <= state.reserved_round_id:
         raise LogError(
@@ -465,7 +474,7 @@ def _end_round(job: JobState, round_id: int) -> JobState:
 def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> LogState:
     if body.plan and body.plan.round_id != body.round_id:
         raise LogError(f"round_id={body.round_id} is closed with the plan of round_id={body.plan.round_id}")
-    state = _use_round_id(state, body)
+    state = _use_round_id(state, entry, body)
     if body.cost:
         state = replace(state, privacy_costs=state.privacy_costs.add_round(body.cost, body.participant_ids))
     job = _require_job(state, body.job_id)
@@ -482,11 +491,11 @@ def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> Log
     return _put_job(state, body.job_id, job)
 
 
-def _apply_abandoned_round(state: LogState, body: RoundAbandoned) -> LogState:
+def _apply_abandoned_round(state: LogState, entry: Entry, body: RoundAbandoned) -> LogState:
     if (job := _require_job(state, body.job_id)).closed_entries:
         job = _end_round(job, body.round_id)
     else:
-        state = _use_round_id(state, body)
+        state = _use_round_id(state, entry, body)
         job = _require_job(state, body.job_id)
     return replace(
         _put_job(state, body.job_id, replace(job, abandoned_round_id=body.round_id)),

@@ -19,7 +19,7 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
 
     `encoding` is the model's description of the step and the noise. `nonce_root` commits to one boot nonce per member,
     so that no second process can act under the same plan. `layout.skips` is empty: each contributor's assignment has
-    its own, and `skip_count` is their total. In entries of releases up to 0.2, the plan lists all nonces and skips.
+    its own, and `skip_count` is their total.
     """
 
     round_id: int
@@ -29,7 +29,7 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     task: Task
     policy: Policy
     layout: Layout
-    nonce_root: bytes | dict[int, bytes] = msgspec.field(name="boot_nonces")
+    nonce_root: bytes
     timeout_s: float
     encoding: bytes | msgspec.UnsetType = msgspec.UNSET
     skip_count: int | msgspec.UnsetType = msgspec.UNSET
