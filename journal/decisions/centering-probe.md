@@ -1,5 +1,7 @@
 # A probe before the centering round
 
+The probe remains. The repeats below were replaced by a [single release](feature-statistic.md).
+
 ## Problem
 
 The centering round is a job's first, so no earlier sum has checked its senders. A rejected sum is still revealed, and its repeat has a third of the weight,

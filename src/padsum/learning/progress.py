@@ -207,7 +207,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
         if self.kind == "centering":
             return self.budget and get_statistic_cost(self.budget)
-        return self._share_budget(self.budget, self.job.rounds)
+        return self._share_budget(self._training_budget if self.kind == "training" else self.budget, self.job.rounds)
+
+    @property
+    def _training_budget(self) -> float:
+        """The noise of training allows for a feature statistic, whether the job computes, reuses or lacks it."""
+        return self.budget and self.budget - get_statistic_cost(self.budget) * self.job.has_center
 
     @property
     def round_cost(self) -> float:
@@ -227,7 +232,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             return 1.0
         remaining_share = (remaining_count + 1) / (self._count_releases(self.job.rounds)["train"] + 1)
         remaining_cost = max(self.budget - self._get_inherited_cost("train") - self.get_spent_cost("train"), 0.0)
-        return math.sqrt(min(remaining_cost / self.budget / remaining_share, 1.0))
+        return math.sqrt(min(remaining_cost / self._training_budget / remaining_share, 1.0))
 
     @property
     def statistic_key(self) -> str:

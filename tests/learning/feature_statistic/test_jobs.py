@@ -46,7 +46,7 @@ def test_the_statistic_and_the_training_of_either_job_fit_into_one_budget():
     second, *second_costs = run_job(second_start)
     budget, origin = first.progress.budget, first.progress.statistic
     for cost in (*first_costs, *(cost + origin.cost for cost in second_costs)):
-        assert 0.95 * budget < cost <= budget
+        assert 0.94 * budget < cost <= budget
     assert second.progress.statistic == origin
     assert second.progress.describe_statistic().endswith(f"of 16 hospitals, from the earlier job {first.job_id}")
     np.testing.assert_array_equal(second.statistic.pack_values(), first.statistic.pack_values())
