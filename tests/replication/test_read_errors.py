@@ -1,5 +1,12 @@
 """An I/O error says nothing about a file's content, so it neither shortens the log nor releases a blob."""
 
+import asyncio
+import errno
+import os
+import threading
+from pathlib import Path
+from unittest import mock
+
 import pytest
 
 from padsum.coordinator.round_log import RoundStore
@@ -10,6 +17,7 @@ from padsum.replication.unconfirmed import find_incomplete_index
 from tests.replication.test_store import append_entries, build_record
 from tests.support.interruptions import read_tree
 from tests.support.read_errors import fail_reads
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 pytestmark = pytest.mark.usefixtures("short_segments")
 MODEL = b"model"
@@ -63,6 +71,37 @@ async def test_append_after_a_repair_needs_no_read(tmp_path, first_index):
             await append_entries(store, 1)
     async with RoundStore(tmp_path) as store:
         assert len(await store.read_records(1, 20)) == 11
+
+
+async def test_any_number_of_hung_reads_leaves_threads_for_writes(tmp_path):
+    released = threading.Event()
+    async with RoundStore(tmp_path) as store:
+        reads = asyncio.gather(*(store.run_read(lambda: released.wait(WAIT_TIMEOUT_S)) for _ in range(10)))
+        await wait_until_async(lambda: store.pending_read_s)
+        await append_model(store)
+        released.set()
+        assert all(await reads)
+
+
+async def test_peers_replace_files_with_a_bad_sector(cluster):
+    def open_checked(path, *arguments, open_path=Path.open, **options):
+        if path in inodes and path.stat().st_ino == inodes[path]:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_path(path, *arguments, **options)
+
+    await cluster.save_rounds(5)
+    await cluster.wait_until_healthy()
+    store, blob_path = (
+        cluster.replicas[0]._store,
+        cluster.get_blob_path(0, cluster.saved_entries[-1].body.aggregate_digest),
+    )
+    contents = {path: path.read_bytes() for path in (store.segments.get_path(1), blob_path)}
+    inodes = {path: path.stat().st_ino for path in contents}
+
+    with mock.patch.object(Path, "open", open_checked):
+        await wait_until_async(lambda: all(path.stat().st_ino != inode for path, inode in inodes.items()))
+        await wait_until_async(lambda: store.read_error is None)
+        assert {path: path.read_bytes() for path in contents} == contents
 
 
 async def test_unreadable_blob_of_an_unconfirmed_entry_is_not_lost(tmp_path):

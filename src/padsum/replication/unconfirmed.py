@@ -1,11 +1,12 @@
 """An entry that is not known to be committed may be on one disk only, so it counts only together with its blobs."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from padsum.replication.errors import DiskReadError
 from padsum.replication.records import LogPosition, LogRecord
+from padsum.replication.stalls import STALL_CHECK_INTERVAL_S
 from padsum.replication.store import AnyStore
 
 BlobFinder = Callable[[bytes], Awaitable[bytes | None]]
@@ -26,17 +27,20 @@ async def find_incomplete_index(store: AnyStore, commit_index: int, find_blob: B
 
 
 async def _ensure_blob(store: AnyStore, entry: object, digest: bytes, find_blob: BlobFinder) -> bool:
-    """Return whether `store` holds the blob, if necessary after a repair."""
+    """Return whether `store` holds the blob. A peer's copy replaces one whose verification fails or is late."""
+    verification = asyncio.create_task(store.run_read(partial(store.blobs.verify_blob, entry, digest)))
     try:
-        if await store.run_read(partial(store.blobs.verify_blob, entry, digest)) is not None:
-            return True
-        data = await find_blob(digest)
-    except DiskReadError:
-        if (data := await find_blob(digest)) is None:
-            raise
-    if data is not None:
-        await store.write_blob(entry, digest, data)
-    return data is not None
+        while True:
+            has_ended, _ = await asyncio.wait([verification], timeout=STALL_CHECK_INTERVAL_S)
+            if has_ended and verification.exception() is None and verification.result() is not None:
+                return True
+            if (data := await find_blob(digest)) is not None:
+                await store.write_blob(entry, digest, data)
+                return True
+            if has_ended:
+                return verification.result() is not None
+    finally:
+        verification.cancel()
 
 
 async def find_reinstatable_records(store: AnyStore, witnessed: LogPosition, work_index: int) -> list[LogRecord[Any]]:
