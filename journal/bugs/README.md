@@ -232,7 +232,7 @@ One file per bug, and per bug that a fix caused. The project's [README](../../RE
 - [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
-- [A restore omits the intact models from before a prune (open)](restore-omits-checkpoints-before-a-prune.md)
+- [A restore omits the intact models from before a prune](restore-omits-checkpoints-before-a-prune.md)
 - [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
 - [A restore did not rebuild the damaged checkpoint of a pause](restore-refused-a-damaged-pause-checkpoint.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)

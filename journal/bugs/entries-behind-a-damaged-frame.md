@@ -31,4 +31,4 @@ than a recovery, so coordinators do not do this by themselves.
 
 **Tests.** `test_any_wrong_byte_of_a_segment_is_corrected`, `test_correction_that_no_hash_confirms_is_discarded`, `test_only_newest_log_survives_its_damage`, `test_old_disks_supply_the_frame_at_which_the_newest_log_was_cut`,
 `test_backup_with_a_wrong_byte_in_each_segment_is_restored_and_repaired` and `test_last_segment_is_rewritten_from_memory_if_no_peer_has_it`.
-`test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied` is an expected failure with 16 wrong bytes. The test of a [damaged log that was given up](damaged-log-blocked-a-join.md) now has 16 too, since one is corrected.
+`test_entries_after_a_destroyed_one_stay_on_their_disk_but_cannot_be_copied` shows the limit with 16 wrong bytes. The test of a [damaged log that was given up](damaged-log-blocked-a-join.md) now has 16 too, since one is corrected.

@@ -1,4 +1,4 @@
-# A restore omits the intact models from before a prune (open)
+# A restore omits the intact models from before a prune
 
 **Found** by an independent test, by a model, from the code. It repeated on real processes.
 
@@ -7,7 +7,7 @@ the job remains, although the backup holds an earlier one.
 
 **Cause.** The restore omits pruned blobs, and `find_remaining_model` stops at the prune.
 
-**Not fixed.** Copying them would not suffice: replicas neither repair nor transfer blobs before the prune, so each of those rules would need an exception.
-`padsum recover --discard-job`, `export BACKUP --round ID` and `job start --initial-model` continued from that model, as a new job with a new budget.
+**Fix.** The refusal names that model's round, and the commands that export it and continue from it. A forced recovery ends the job in any case, so
+that costs no more than a restored model would. Copying the blobs would not suffice: replicas neither repair nor transfer blobs before the prune.
 
-**Test.** `test_restore_keeps_the_last_intact_model_from_before_a_prune`, expected to fail.
+**Test.** `test_restore_names_the_last_intact_model_from_before_a_prune`.

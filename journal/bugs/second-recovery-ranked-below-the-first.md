@@ -24,4 +24,4 @@ skip fewer than 100,000 IDs, so a clock that is far behind, yet after every know
 
 **Tests.** `recover_twice` in `tests/simulation/test_old_disks.py`; the searches from `with_two_recoveries` and `with_forked_logs`.
 They find the planted `recovery_counts_from_its_own_log` and `any_recovery_accepts_later_losses`.
-`test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped` shows the rest, as an expected failure, and `tests/operations/test_recovery_time.py` the median.
+`test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped` shows the rest, and `tests/operations/test_recovery_time.py` the median.

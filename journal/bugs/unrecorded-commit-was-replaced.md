@@ -26,5 +26,5 @@ Any rule treats both alike, and the second is within the minority of old disks f
 
 **Cost.** A job command takes up to one more report interval of 0.25 s. The exhaustive search has no step for taking entries back; it covers restarts with a spare disk.
 
-**Tests.** `test_last_job_change_stays_although_its_only_disk_has_crashed_at_once`. The two histories are the expected failure
-`test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit`, and `test_job_change_that_was_never_committed_does_not_return_with_an_old_disk`.
+**Tests.** `test_last_job_change_stays_although_its_only_disk_has_crashed_at_once`. The two histories are
+`test_job_change_moves_to_replaced_if_its_only_disk_has_not_recorded_the_commit`, and `test_job_change_that_was_never_committed_does_not_return_with_an_old_disk`.

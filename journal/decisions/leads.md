@@ -11,7 +11,6 @@ issue yet. Remove a lead when it has been tried.
 - Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
 - In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
 - `recover --discard-job` is untested while the model's holder is offline.
-- If only an offline coordinator holds an archived model, `backup` once called it pruned or lost, without naming that coordinator.
 - Three in-process replicas once sent no reply for 3 s, in a test on two cores.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
