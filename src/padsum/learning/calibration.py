@@ -73,7 +73,10 @@ def describe_probabilities(labels: Sequence[str], calibration: Calibration) -> s
     items = dict(zip(labels, calibration, strict=True))
     prevalences = {label: f"{item.get_prevalence():.3g}" for label, item in items.items() if item is not None}
     if not prevalences:
-        return "The scores are not calibrated: the validation split had too few cases for the noise of its sum."
+        return (
+            "The scores are not calibrated: the job had only hospital-level statistics, or its validation split had "
+            "too few cases for the noise of its sum."
+        )
     distinct_values = set(prevalences.values())
     by_label = ", ".join(f"{value} for {label!r}" for label, value in prevalences.items())
     text = f"The probabilities assume a prevalence of {by_label if len(distinct_values) > 1 else min(distinct_values)}"

@@ -79,7 +79,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
         cluster.start()
         _describe_federation(federation, job, display)
         display.print_line(format_dashboard_urls(cluster.load_operator_config()))
-        stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s
+        stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s + (job.training_s or 0)
         status, model, training_s = asyncio.run(_train_model(cluster, job, options, stall_timeout_s, display))
         job_results = asyncio.run(_fetch_job_results(cluster))
     report = build_report(

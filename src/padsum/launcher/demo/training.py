@@ -84,6 +84,9 @@ class Training:
                 reason = str(error)
             else:
                 report_status(status)
+                if status.job is not None and (failures := status.job.plugin_failures).is_detected:
+                    log_directory = self._cluster.directory / LOG_DIRECTORY_NAME
+                    raise PadsumError(f"{failures.format_problem(status.job.job)}. The logs are in {log_directory}")
                 if is_done(status):
                     return status
                 reason = describe_wait(status)
