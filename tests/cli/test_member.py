@@ -94,6 +94,8 @@ def test_publish_restores_the_key_record_that_an_earlier_release_has_dropped(pub
     for command in ("add-operator zoe", "replace-key hospital-1", "remove key-server-0"):
         publisher.run_command(*command.split())
     authority, held = load_authority(publisher.directory), publisher.committed
+    # Release 0.4.0 kept this copy.
+    (authority.directory / "recorded-roster.json").write_bytes(msgspec.json.encode(held))
     # On the way back, release 0.3.0 signs a roster while the node with `held` is down.
     publisher.committed = sign_roster(replace(held.roster, version=held.roster.version + 1), authority.signer)
     (authority.directory / "roster.json").write_bytes(msgspec.json.encode(publisher.committed))

@@ -2,12 +2,13 @@ import pytest
 
 from padsum.hospital.roster_exchange import PROPAGATION_TIMEOUT_S, WITHHOLDING_TIMEOUT_S, RosterExchange
 from padsum.protocol.messages import Beacon
-from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.roster import Roster, sign_roster
+from padsum.protocol.signing import Signer
 
 
 def create_exchange(version):
     exchange = RosterExchange()
-    exchange.signed_roster = SignedRoster(Roster("test", version, (), (), 0), b"")
+    exchange.signed_roster = sign_roster(Roster("test", version, (), (), 0), Signer(bytes(32)))
     return exchange
 
 

@@ -97,7 +97,7 @@ async def test_neither_a_fork_nor_another_certified_key_restores_access(network)
 
 async def test_roster_without_the_authoritys_signature_is_refused(network):
     signed = network.sign_roster(range(13))
-    forged = replace(signed, roster=replace(signed.roster, version=3))
+    forged = replace(signed, content=network.sign_roster(range(13), version=3).content)
     assert await post(network.create_session("coordinator-0"), ROSTER_PATH, msgspec.json.encode(forged)) == 400
     assert (0, 12) not in network.links[0].get_links()
 

@@ -23,7 +23,7 @@ from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.replacement import move_coordinator
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import compute_key_digest, is_read_only, verify_operator_signature
-from padsum.protocol.roster import Roster, check_successor, find_conflict, verify_roster
+from padsum.protocol.roster import check_successor, verify_roster
 from padsum.transport.pem import read_certificate
 
 CHANGES = {
@@ -153,19 +153,12 @@ def test_only_the_recorded_key_acts_as_an_added_hospital(latest, restored):
     assert "another key" in signed_roster.find_refusal(12, get_key_digest(restored, "hospital-12"))
 
 
-def test_key_record_is_signed_and_earlier_releases_can_ignore_it(latest):
-    class ReleasedRoster(msgspec.Struct):
-        roster: Roster
-        signature: bytes
-
+def test_key_record_is_signed(latest):
     CHANGES["add-operator"](latest)
-    signed_roster, public_key = latest.read_roster(), latest.signer.public_key
+    signed_roster = latest.read_roster()
+    content = msgspec.msgpack.encode(replace(signed_roster.statement, keys=()))
     with pytest.raises(ProtocolError, match="signature"):
-        verify_roster(replace(signed_roster, key_record=replace(signed_roster.key_record, keys=())), public_key)
-    released = msgspec.json.decode((latest.directory / "roster.json").read_bytes(), type=ReleasedRoster)
-    stored = type(signed_roster)(released.roster, released.signature)
-    assert verify_roster(stored, public_key) == signed_roster.roster
-    assert find_conflict(stored, signed_roster) is None
+        verify_roster(replace(signed_roster, content=content), latest.signer.public_key)
 
 
 def test_node_keeps_its_roster_if_its_bundle_gets_a_fork(latest, restored):

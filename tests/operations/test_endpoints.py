@@ -1,7 +1,7 @@
 """Aggregator nodes and the servers' addresses in the roster."""
 
 import pytest
-from msgspec import UNSET
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from padsum.config.address import Address
@@ -84,14 +84,13 @@ def test_hospital_follows_a_moved_coordinator_without_an_edit(directory, has_end
     if not has_endpoints:
         authority = load_authority(directory)
         with authority.open_transaction() as transaction:
-            authority.sign_roster(transaction, replace(read_roster(directory), format_version=1, endpoints=UNSET))
+            authority.sign_roster(transaction, replace(read_roster(directory), endpoints=()))
     config = load_hospital_config(directory / "hospital-0")
     for host in ("first.example.org", "second.example.org", "coordinator-1.example.org"):
         move_coordinator(load_authority(directory), 1, Address(host, 7400))
         assert load_hospital_config(directory / "hospital-0") == config
         expected_addresses = config.coordinator_addresses | {1: Address(host, 7400)}
         assert get_coordinator_addresses(config, read_roster(directory)) == expected_addresses
-        assert read_roster(directory).format_version == 2
 
 
 def test_site_keeps_its_own_route_to_a_coordinator(directory):
@@ -103,7 +102,8 @@ def test_site_keeps_its_own_route_to_a_coordinator(directory):
 def test_changed_address_invalidates_the_signature(directory):
     config = load_hospital_config(directory / "hospital-0")
     endpoints = tuple(replace(endpoint, address="other.example.org:1") for endpoint in config.roster.endpoints)
-    changed = replace(config.signed_roster, roster=replace(config.roster, endpoints=endpoints))
+    statement = replace(config.signed_roster.statement, roster=replace(config.roster, endpoints=endpoints))
+    changed = replace(config.signed_roster, content=msgpack.encode(statement))
     with pytest.raises(ProtocolError, match="signature"):
         verify_roster(changed, config.authority_public_key)
 

@@ -1,6 +1,7 @@
 import shutil
 from datetime import timedelta
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -88,7 +89,7 @@ def test_failed_provisioning_leaves_nothing(tmp_path):
         ("node.toml", "version = 1", "version = 2", "version = 2 is not supported"),
         ("node.toml", 'role = "hospital"', 'role = "coordinator"', "role = 'coordinator'; expected 'hospital'"),
         ("node.toml", "min_participants = 11", "min_participants = 9", "min_participants=9"),
-        ("roster.json", '"version":1', '"version":2', "signature of the roster authority is invalid"),
+        ("roster.json", '"content":"', '"content":"AAAA', r"roster\.json: "),
     ],
 )
 def test_edited_bundle_is_refused(directory, file_name, old, new, expected_message):
@@ -96,6 +97,14 @@ def test_edited_bundle_is_refused(directory, file_name, old, new, expected_messa
     path.write_text(path.read_text().replace(old, new, 1))
     with pytest.raises(ConfigError, match=expected_message):
         load_hospital_config(path.parent)
+
+
+def test_edited_roster_is_refused(directory):
+    signed = load_hospital_config(directory / "hospital-0").signed_roster
+    content = msgspec.msgpack.encode(replace(signed.statement, roster=replace(signed.roster, version=2)))
+    (directory / "hospital-0/roster.json").write_bytes(msgspec.json.encode(replace(signed, content=content)))
+    with pytest.raises(ConfigError, match="signature of the roster authority is invalid"):
+        load_hospital_config(directory / "hospital-0")
 
 
 def test_readable_secret_is_refused(directory):

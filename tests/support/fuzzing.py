@@ -3,7 +3,9 @@
 import math
 import random
 
-from msgspec import inspect
+from msgspec import inspect, msgpack
+
+from padsum.protocol.roster import ROSTER_FORMAT_VERSION, RosterStatement, SignedRoster
 
 EXTREME_INTEGERS = (-(2**63), -1, 0, 1, 2, 3, 11, 12, 255, 65535, 65536, 2**31, 2**63 - 1, 2**64 - 1)
 EXTREME_FLOATS = (-math.inf, -1.0, 0.0, 5e-324, 0.5, 30.0, 1e308, math.inf, math.nan)
@@ -38,6 +40,10 @@ class Fuzzer:
         match info:
             case inspect.UnionType() if depth < MAX_DEPTH:
                 return self._generate(choose(info.types), depth + 1)
+            case inspect.StructType() if info.cls is SignedRoster:
+                # With random bytes as its content, no roster would pass the decoder.
+                statement = self.generate_value(RosterStatement) | {"format_version": ROSTER_FORMAT_VERSION}
+                return self._generate_struct(info, depth) | {"content": msgpack.encode(statement)}
             case inspect.StructType():
                 return self._generate_struct(info, depth)
             case inspect.IntType():

@@ -50,7 +50,7 @@ class AggregatorNode:
     def _adopt_roster(self, signed_roster: SignedRoster) -> None:
         if check_successor(self._signed_roster, signed_roster, self._config.authority_public_key):
             self._signed_roster = signed_roster
-            revoke_keys(signed_roster.roster.revoked_keys or ())
+            revoke_keys(signed_roster.roster.revoked_keys)
 
 
 def _log_refusal(peer_name: str, reason: str) -> None:

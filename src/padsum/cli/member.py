@@ -200,7 +200,7 @@ def list_members(directory: FederationArgument) -> None:
     print(f"Roster version {roster.version} of {roster.federation_name}: {len(roster.hospitals)} hospitals")
     for member in roster.hospitals:
         print(f"{member.member_id:>5}  {member.name}")
-    for endpoint in roster.endpoints or ():
+    for endpoint in roster.endpoints:
         print(f"{endpoint.role}-{endpoint.node_id} at {endpoint.address}")
 
 

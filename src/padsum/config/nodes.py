@@ -22,7 +22,7 @@ from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
-from padsum.protocol.roster import Member, Roster, SignedRoster, find_conflict, verify_roster
+from padsum.protocol.roster import Member, Roster, SignedRoster, decode_roster_file, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import convert_read_error, path_exists, read_if_exists
@@ -298,7 +298,7 @@ def read_roster(path: Path, authority_public_key: bytes | None = None) -> Signed
 
 def _decode_roster(path: Path, data: bytes, authority_public_key: bytes | None) -> SignedRoster:
     try:
-        signed_roster = msgspec.json.decode(data, type=SignedRoster)
+        signed_roster = decode_roster_file(data)
         if authority_public_key is not None:
             verify_roster(signed_roster, authority_public_key)
     except (msgspec.DecodeError, ProtocolError) as error:

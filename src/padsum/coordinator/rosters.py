@@ -54,5 +54,5 @@ class LatestRoster:
 
     def _apply_roster(self, signed_roster: SignedRoster) -> None:
         self._latest = signed_roster
-        revoke_keys(signed_roster.roster.revoked_keys or ())
-        revoke_etcd_serials(signed_roster.roster.revoked_etcd_serials or ())
+        revoke_keys(signed_roster.roster.revoked_keys)
+        revoke_etcd_serials(signed_roster.roster.revoked_etcd_serials)

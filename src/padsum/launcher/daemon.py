@@ -97,7 +97,7 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         check_key_ages(config)
         limits_warning = check_limits(config)
         pin_limits(config)
-    revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
+    revoke_keys(read_latest_roster(config).roster.revoked_keys)
     signing_key = _read_signing_key(config)
     if signing_key is not None:
         # Connections with a new TLS key would carry signatures and MACs of the revoked `signing_key`.

@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+from padsum.legacy.roster import upgrade_envelope
+
 # Their leaders could open this many IDs beyond the last one in the log.
 IMPLICIT_RESERVATION_COUNT = 3
 
@@ -20,6 +22,8 @@ def upgrade_body(data: msgspec.Raw) -> bytes:
             # Release 0.1.0 committed each plan by itself.
             round_id = _decode_fields(fields.get("plan", b"")).get("round_id")
             fields = {"type": "RoundsReserved", "first_round_id": round_id, "count": 1}
+        case "RosterChanged":
+            fields["signed_roster"] = upgrade_envelope(msgspec.msgpack.decode(fields.get("signed_roster", b"")))
         case "RoundClosed" if "plan" in fields:
             # No process has these nonces any more. Releases up to 0.2.0 listed them all.
             plan = {name: value for name, value in _decode_fields(fields["plan"]).items() if name != "boot_nonces"}

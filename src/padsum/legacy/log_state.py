@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+from padsum.legacy.roster import upgrade_envelope
+
 # Their entries name no job, and the ID of a pruned one may be unknown.
 UNNAMED_JOB_ID = ""
 # The last format of a segment with such a header.
@@ -15,6 +17,7 @@ _NIL = msgspec.Raw(b"\xc0")
 class _LogState(msgspec.Struct):
     """Entries stay raw, since their hashes cover the stored bytes."""
 
+    signed_roster: Any = None
     last_round_id: int = 0
     reserved_round_id: int = 0
     plan: msgspec.Raw = _NIL
@@ -66,6 +69,7 @@ def upgrade_log_state(data: bytes) -> bytes:
     return msgspec.msgpack.encode(
         {
             **{name: value for name, value in fields.items() if name not in _LogState.__struct_fields__},
+            "signed_roster": upgrade_envelope(old.signed_roster),
             "jobs": {} if old.version_entry == _NIL else {UNNAMED_JOB_ID: job},
             "reserved_round_id": max(old.reserved_round_id, old.last_round_id),
             "saved_round_count": old.saved_round_count,

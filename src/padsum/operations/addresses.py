@@ -17,7 +17,7 @@ from padsum.config.federation import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.ports import PortAllocator
-from padsum.protocol.roster import ROSTER_FORMAT_VERSION, Endpoint, Roster
+from padsum.protocol.roster import Endpoint, Roster
 
 
 def resolve_federation(
@@ -111,7 +111,7 @@ def update_endpoints(
 
     Other endpoints stay, because another copy of the authority may have changed them. Missing coordinators are added.
     """
-    endpoints = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints or ()}
+    endpoints = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints}
     changed = [
         Endpoint("coordinator", node_id, str(spec.address))
         for node_id, spec in enumerate(federation.coordinators)
@@ -121,7 +121,7 @@ def update_endpoints(
         key = endpoint.role, endpoint.node_id
         endpoints[key] = add_former_addresses(endpoint, endpoints.get(key, endpoint))
     ordered = sorted(endpoints.values(), key=lambda endpoint: (endpoint.role != "coordinator", endpoint.node_id))
-    return replace(roster, endpoints=tuple(ordered), format_version=ROSTER_FORMAT_VERSION)
+    return replace(roster, endpoints=tuple(ordered))
 
 
 def add_former_addresses(endpoint: Endpoint, earlier: Endpoint) -> Endpoint:

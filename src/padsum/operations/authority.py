@@ -173,7 +173,7 @@ class Authority:
     def read_recorded_roster(self) -> SignedRoster:
         """Return the latest roster, or the one before it whose key record an earlier release has dropped."""
         latest, path = self.read_roster(), self.directory / RECORDED_ROSTER_FILE_NAME
-        if latest.key_record or not path_exists(path):
+        if latest.has_key_record or not path_exists(path):
             return latest
         recorded = read_roster(path, self.signer.public_key)
         return recorded if recorded.roster.version < latest.roster.version else latest

@@ -129,7 +129,7 @@ class OperatorClient:
         self._needs_leader = needs_leader
         self._fallback_id: int | None = None
         self._exit_stack = contextlib.ExitStack()
-        revoke_keys(config.roster.revoked_keys or ())
+        revoke_keys(config.roster.revoked_keys)
         context = create_client_context(config.credentials)
         # After `padsum move-coordinator`, the old machine runs on for a while, and may lead.
         former_addresses = {

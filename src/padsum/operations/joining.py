@@ -157,7 +157,7 @@ def _apply_moves(current: NodeConfig, received: NodeConfig) -> NodeConfig:
     """Replace the addresses that a coordinator has left. Any other address is the site's own choice."""
     if not isinstance(current, CoordinatorConfig) or not isinstance(received, CoordinatorConfig):
         return current
-    endpoints = [item for item in received.roster.endpoints or () if item.role == "coordinator"]
+    endpoints = [item for item in received.roster.endpoints if item.role == "coordinator"]
     former_addresses = {(item.node_id, address) for item in endpoints for address in item.former_addresses}
     moved_ids = {
         peer.coordinator_id for peer in current.peers if (peer.coordinator_id, str(peer.address)) in former_addresses

@@ -4,7 +4,6 @@ import dataclasses
 import re
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from padsum.config.federation import (
@@ -142,12 +141,12 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
         if identity.role == "operator" and (is_by_name or may_have_other_key or changed != roster):
             # The second name is nobody's. It makes this roster conflict with a key replacement of release 0.3.0.
             digest = compute_name_digest(str(identity) if is_by_name or may_have_other_key else f"removed {identity}")
-            changed = replace(changed, revoked_keys=tuple(sorted({*(changed.revoked_keys or ()), digest})))
+            changed = replace(changed, revoked_keys=tuple(sorted({*changed.revoked_keys, digest})))
         if identity.role == "hospital":
             # Its ID is never valid again, and with a handshake it learns why it is refused.
             changed = replace(changed, revoked_keys=roster.revoked_keys)
         if identity.role == "aggregator" and identity.node_id in roster.aggregator_ids:
-            endpoints = (item for item in roster.endpoints or () if f"{item.role}-{item.node_id}" != str(identity))
+            endpoints = (item for item in roster.endpoints if f"{item.role}-{item.node_id}" != str(identity))
             changed = replace(changed, endpoints=tuple(endpoints))
         if changed != roster:
             if identity.role == "operator":
@@ -279,8 +278,8 @@ def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> 
         roster,
         hospitals=drop_member("hospital", roster.hospitals),
         coordinators=drop_member("coordinator", roster.coordinators),
-        revoked_keys=tuple(sorted({*(roster.revoked_keys or ()), *digests})),
-        revoked_etcd_serials=tuple(sorted({*(roster.revoked_etcd_serials or ()), *serials})) or msgspec.UNSET,
+        revoked_keys=tuple(sorted({*roster.revoked_keys, *digests})),
+        revoked_etcd_serials=tuple(sorted({*roster.revoked_etcd_serials, *serials})),
     )
 
 

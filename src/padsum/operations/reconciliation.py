@@ -2,7 +2,6 @@
 
 from collections.abc import Collection
 
-import msgspec
 from msgspec.structs import replace
 
 from padsum.operations.addresses import add_former_addresses
@@ -37,19 +36,19 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
     removed_names = {name for name, _ in fork.removals - base.removals}
     void_keys = [key for name, key in fork.keys_by_name.items() if base.keys_by_name.get(name) != key]
     void_keys += [key for name, key in base.keys_by_name.items() if name in removed_names]
-    digests = {*(kept.revoked_keys or ()), *(other.revoked_keys or ()), *(key.key_digest for key in void_keys)}
+    digests = {*kept.revoked_keys, *other.revoked_keys, *(key.key_digest for key in void_keys)}
     # No record shows a key that a release up to 0.3.0 has replaced.
     unrecorded_names = removed_names - base.keys_by_name.keys()
     digests.update(compute_name_digest(name) for name in unrecorded_names if name.startswith(OPERATOR_NAME_PREFIX))
-    serials = {*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}
+    serials = {*kept.revoked_etcd_serials, *other.revoked_etcd_serials}
     serials.update(*(key.etcd_serials for key in void_keys))
     # If `base` knows every removal of a coordinator that it lists, it has admitted that one again.
     readmitted_names = {name for name, _ in fork.removals} - removed_names
     coordinator_names = {member.name for member in other.coordinators} | readmitted_names
-    other_endpoints = {(item.role, item.node_id): item for item in other.endpoints or ()}
+    other_endpoints = {(item.role, item.node_id): item for item in other.endpoints}
     endpoints = [
         add_former_addresses(item, other_endpoints.get((item.role, item.node_id), item))
-        for item in kept.endpoints or ()
+        for item in kept.endpoints
         if item.role != "aggregator" or f"aggregator-{item.node_id}" not in removed_names
     ]
     merged = replace(
@@ -58,8 +57,8 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
         hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
         coordinators=tuple(member for member in kept.coordinators if member.name in coordinator_names),
         next_hospital_id=max(kept.next_hospital_id, other.next_hospital_id),
-        revoked_keys=tuple(sorted(digests)) or msgspec.UNSET,
-        revoked_etcd_serials=tuple(sorted(serials)) or msgspec.UNSET,
-        endpoints=tuple(endpoints) or msgspec.UNSET,
+        revoked_keys=tuple(sorted(digests)),
+        revoked_etcd_serials=tuple(sorted(serials)),
+        endpoints=tuple(endpoints),
     )
     return sign_roster(merged, signer, base.keys_by_name.values(), base.removals | fork.removals)

@@ -6,20 +6,20 @@ from typing import Literal
 
 import msgspec
 
-from padsum.errors import check_format_version
+from padsum.legacy import roster as legacy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.signing import Signer, compute_digest, verify_signature
 
-ROSTER_FORMAT_VERSION = 2  # Version 1 has no endpoints.
+ROSTER_FORMAT_VERSION = 3
 
 
-class Member(msgspec.Struct, frozen=True):
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     member_id: int
     name: str
     public_key: bytes
 
 
-class Endpoint(msgspec.Struct, frozen=True):
+class Endpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Where other nodes dial a server, as "host:port". `former_addresses` are those from which it has moved."""
 
     role: Literal["coordinator", "aggregator"]
@@ -32,11 +32,10 @@ class Endpoint(msgspec.Struct, frozen=True):
         return {self.address, *self.former_addresses}
 
 
-class Roster(msgspec.Struct, frozen=True, dict=True):
+class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
 
-    `revoked_keys` holds digests of TLS keys and of operators' names, and only grows. A field that is UNSET is not part
-    of the signed bytes.
+    `revoked_keys` holds digests of TLS keys and of operators' names, and only grows.
     """
 
     federation_name: str
@@ -44,15 +43,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     hospitals: tuple[Member, ...]
     coordinators: tuple[Member, ...]
     next_hospital_id: int
-    format_version: int = ROSTER_FORMAT_VERSION
-    revoked_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    revoked_keys: tuple[bytes, ...] = ()
     # Hexadecimal. etcd refuses certificates by serial number only.
-    revoked_etcd_serials: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    revoked_etcd_serials: tuple[str, ...] = ()
     # An aggregator is a member only while it is listed here.
-    endpoints: tuple[Endpoint, ...] | msgspec.UnsetType = msgspec.UNSET
+    endpoints: tuple[Endpoint, ...] = ()
+    # Sorted. Only the key links with an end at one of these hospitals exist. None: all links do.
+    hub_ids: tuple[int, ...] | None = None
 
     def list_endpoints(self, role: str) -> list[Endpoint]:
-        return [endpoint for endpoint in self.endpoints or () if endpoint.role == role]
+        return [endpoint for endpoint in self.endpoints if endpoint.role == role]
 
     @cached_property
     def aggregator_ids(self) -> frozenset[int]:
@@ -60,8 +60,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
 
     def is_revoked(self, key_digest: bytes, name: str = "") -> bool:
         """Return whether this key is revoked, or every key of the common name `name`."""
-        revoked_keys = self.revoked_keys or ()
-        return key_digest in revoked_keys or (bool(name) and compute_name_digest(name) in revoked_keys)
+        return key_digest in self.revoked_keys or (bool(name) and compute_name_digest(name) in self.revoked_keys)
 
     @cached_property
     def hospitals_by_id(self) -> dict[int, Member]:
@@ -81,7 +80,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return self.is_revoked(key.key_digest, key.name) or (role == "hospital" and int(number) in self.removed_ids)
 
 
-class IssuedKey(msgspec.Struct, frozen=True):
+class IssuedKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The digest of the TLS key that the authority has certified for the common name `name`."""
 
     name: str
@@ -103,33 +102,61 @@ def derive_etcd_serial(key_digest: bytes) -> int:
     return int.from_bytes(key_digest[:19])
 
 
-class KeyRecord(msgspec.Struct, frozen=True):
-    """The keys in use that were certified after provisioning, which an older copy of the authority does not know.
+class RosterStatement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the authority signs.
 
+    `keys` are those in use that were certified after provisioning, which an older copy of the authority does not know.
     `removals` holds the name and roster version of each removed server or operator, and only grows: the revoked key
-    alone does not tell a removal from a replacement. The record has its own signature, over the roster and these
-    fields, so that releases up to 0.3.0 can still verify the roster.
+    alone does not tell a removal from a replacement.
     """
 
+    format_version: int
+    roster: Roster
     keys: tuple[IssuedKey, ...]
     removals: tuple[tuple[str, int], ...]
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int
+
+
+class SignedRoster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
+    """Signed by the federation's authority, whose key no coordinator holds.
+
+    The signature covers `content`, an encoded RosterStatement, as stored. A new field thus invalidates no old roster.
+    """
+
+    content: bytes
     signature: bytes
 
+    def __post_init__(self) -> None:
+        # A malformed `content` fails the decoding of the message or file that holds it, instead of a later access.
+        _ = self.statement
 
-class SignedRoster(msgspec.Struct, frozen=True, dict=True):
-    """Signed by the federation's authority, whose key no coordinator holds."""
+    @cached_property
+    def statement(self) -> RosterStatement:
+        content, version = self.content, msgspec.msgpack.decode(self.content, type=_FormatHeader).format_version
+        if version in legacy.FORMAT_VERSIONS:
+            content = legacy.upgrade_content(content)
+        elif version != ROSTER_FORMAT_VERSION:
+            raise ValueError(f"roster: format_version={version} is not supported; expected {ROSTER_FORMAT_VERSION}")
+        return msgspec.msgpack.decode(content, type=RosterStatement)
 
-    roster: Roster
-    signature: bytes
-    key_record: KeyRecord | msgspec.UnsetType = msgspec.UNSET
+    @cached_property
+    def roster(self) -> Roster:
+        return self.statement.roster
 
     @cached_property
     def keys_by_name(self) -> dict[str, IssuedKey]:
-        return {key.name: key for key in self.key_record.keys} if self.key_record else {}
+        return {key.name: key for key in self.statement.keys}
 
     @property
     def removals(self) -> set[tuple[str, int]]:
-        return set(self.key_record.removals if self.key_record else ())
+        return set(self.statement.removals)
+
+    @property
+    def has_key_record(self) -> bool:
+        return bool(self.statement.keys or self.statement.removals)
 
     def refuses_key(self, name: str, key_digest: bytes) -> bool:
         """Return whether the key is revoked, or another one is recorded for the common name `name`."""
@@ -149,19 +176,26 @@ class SignedRoster(msgspec.Struct, frozen=True, dict=True):
 def sign_roster(
     roster: Roster, authority: Signer, issued_keys: Iterable[IssuedKey] = (), removals: Iterable[tuple[str, int]] = ()
 ) -> SignedRoster:
-    fields = tuple(key for key in issued_keys if not roster.excludes_key(key)), tuple(sorted(removals))
-    key_record = KeyRecord(*fields, authority.sign("roster", (roster, *fields))) if any(fields) else msgspec.UNSET
-    return SignedRoster(roster, authority.sign("roster", roster), key_record)
+    keys = tuple(key for key in issued_keys if not roster.excludes_key(key))
+    content = msgspec.msgpack.encode(RosterStatement(ROSTER_FORMAT_VERSION, roster, keys, tuple(sorted(removals))))
+    return SignedRoster(content, authority.sign("roster", content))
 
 
 def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
-    if signed.roster.format_version != 1:
-        check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
-    verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
-    if record := signed.key_record:
-        statement = signed.roster, record.keys, record.removals
-        verify_signature(authority_public_key, "roster", statement, record.signature, "the roster authority")
+    signatures: list[tuple[object, bytes]] = [(signed.content, signed.signature)]
+    if signed.statement.format_version in legacy.FORMAT_VERSIONS:
+        signatures = legacy.list_signatures(signed.content, signed.signature)
+    for value, signature in signatures:
+        verify_signature(authority_public_key, "roster", value, signature, "the roster authority")
     return signed.roster
+
+
+def decode_roster_file(data: bytes) -> SignedRoster:
+    """Return the unverified roster in a roster.json of any release, or raise msgspec.DecodeError."""
+    try:
+        return msgspec.convert(legacy.upgrade_envelope(msgspec.json.decode(data)), SignedRoster)
+    except (UnicodeDecodeError, RecursionError, OverflowError) as error:
+        raise msgspec.DecodeError(str(error)) from None
 
 
 def check_successor(current: SignedRoster, offered: SignedRoster, authority_public_key: bytes) -> bool:
@@ -179,8 +213,9 @@ def find_conflict(first: SignedRoster, second: SignedRoster) -> str | None:
     earlier, later = sorted((first, second), key=lambda signed: signed.roster.version)
     if earlier.roster.version == later.roster.version:
         # A release up to 0.3.0 stores a roster without its key record.
-        has_equal_keys = not (earlier.key_record and later.key_record) or earlier.key_record == later.key_record
-        is_equal = has_equal_keys and earlier.roster == later.roster
+        has_equal_keys = (earlier.keys_by_name, earlier.removals) == (later.keys_by_name, later.removals)
+        lacks_record = not (earlier.has_key_record and later.has_key_record)
+        is_equal = (has_equal_keys or lacks_record) and earlier.roster == later.roster
         return None if is_equal else f"two different rosters have version={later.roster.version}"
     if (change := next(_iterate_undone_changes(earlier, later), None)) is None:
         return None
@@ -193,7 +228,7 @@ def _iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Itera
     yield from (f"the removal of hospital-{key}" for key in sorted(old.removed_ids & new.hospital_ids))
     if new.next_hospital_id < old.next_hospital_id:
         yield f"the addition of hospital-{new.next_hospital_id}"
-    old_revoked, new_revoked = ({*(item.revoked_keys or ()), *(item.revoked_etcd_serials or ())} for item in (old, new))
+    old_revoked, new_revoked = ({*item.revoked_keys, *item.revoked_etcd_serials} for item in (old, new))
     if not old_revoked <= new_revoked:
         yield "a revocation"
     yield from (f"the removal of {name}" for name, _ in sorted(earlier.removals - later.removals))
