@@ -10,6 +10,7 @@ from collections import Counter
 from functools import partial
 
 from tests.simulation.federation import Simulation
+from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import SmallRecoverySimulation
 
@@ -63,8 +64,10 @@ def main():
     parser.add_argument(
         "--small", action="store_true", help="that property with 10 or 11, devices, slow and hung parts"
     )
+    parser.add_argument("--learning", action="store_true", help="real jobs, ledgers and consent")
     arguments = parser.parse_args()
-    recovery_type = RecoverySimulation if arguments.recovery else Simulation
+    base_type = JobSimulation if arguments.learning else Simulation
+    recovery_type = RecoverySimulation if arguments.recovery else base_type
     create_simulation = partial(SmallRecoverySimulation if arguments.small else recovery_type, is_long=arguments.long)
     if arguments.end_seed is None:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="         %(module)s: %(message)s")

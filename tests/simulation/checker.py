@@ -62,6 +62,8 @@ class Checker:
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
         self._use_counts = Counter()
+        # A real job's start or change gives the last round's ID another model. These are such pairs of ID and digest.
+        self.changed_versions = set()
         self._model_digests, self._saved_terms, self._beacons = {}, {}, {}
         # By term: the rounds that its leader has closed, and the last one that its own messages show as ended.
         self._closed_round_ids, self._ended_round_ids = defaultdict(set), defaultdict(int)
@@ -109,7 +111,8 @@ class Checker:
         previous_id = self.shown_round_ids[name]
         is_ordered = round_id > previous_id if is_shown else round_id >= previous_id
         self.require(is_ordered, "P4", f"{name} has round_id={round_id} after it showed round_id={previous_id}")
-        is_consistent = self._model_digests.setdefault(round_id, model_digest) == model_digest
+        is_changed = not is_shown and (round_id, model_digest) in self.changed_versions
+        is_consistent = is_changed or self._model_digests.setdefault(round_id, model_digest) == model_digest
         self.require(is_consistent, "P4", f"{name} has another model for round_id={round_id}")
         if is_shown:
             is_saved = round_id in self._ever_saved_round_ids

@@ -169,10 +169,13 @@ class Simulation:
             timeline.run_until(timeline.now + CHECK_INTERVAL_S)
         return self.build_result(timeline.now - repaired_at)
 
+    def check_final_state(self, leader):
+        self.checker.check_final_model(leader.job.history.model.steps)
+
     def build_result(self, recovery_time_s):
         timeline, checker = self.timeline, self.checker
         [leader] = [machine.term.leader for machine in self.coordinators if machine.term]
-        checker.check_final_model(leader.job.history.model.steps)
+        self.check_final_state(leader)
         if timeline.violation is not None:
             raise timeline.violation
         counts = Counter(

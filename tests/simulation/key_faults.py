@@ -19,3 +19,6 @@ class FaultyKeyClient(KeyClient):
             await asyncio.sleep(MAX_TIMEOUT_S)
         self._is_unresponsive = self._process.machine.has_hung_key_calls
         await super()._wait_for_network()
+
+    def list_problems(self):
+        return []

@@ -1,0 +1,63 @@
+"""With the real model, ledger and consent, no patient exceeds a budget, and each planted bug is found."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.loop import ViolationError
+from tests.simulation.real_jobs import JobSimulation
+from tests.support.planting import plant_wrappers, return_constant
+
+BATCH_SIZE = 5
+BUDGET = "learning.privacy.budget.HospitalBudget"
+# The expected violation, the kinds of fault, and the wrappers.
+BUGS = {
+    "site_charges_a_tenth": (
+        "exceeds its limit|the ledger undercounts",
+        ("site_pause",),
+        {
+            "learning.privacy.ledger.PrivacyLedger.charge_cost": lambda charge, ledger, split, job_id, cost: charge(
+                ledger, split, job_id, cost / 10
+            ),
+            "protocol.costs.SplitCosts.get_site_cost": return_constant(0.0),
+        },
+    ),
+    "log_counts_a_tenth": (
+        "the log undercounts",
+        ("coordinator_crash",),
+        {
+            "protocol.costs.PrivacyCosts.add_round": lambda add_round, costs, cost, participant_ids: add_round(
+                costs, replace(cost, max_cost=cost.max_cost / 10), participant_ids
+            )
+        },
+    ),
+    "admission_ignores_earlier_jobs": (
+        "exceeds its limit",
+        ("prune",),
+        {f"{BUDGET}.find_shortage": return_constant(None)},
+    ),
+    "decisions_are_read_once": (
+        "consent",
+        ("site_pause", "job_refusal"),
+        {"hospital.consent.ConsentMonitor.reload_changed_files": return_constant(None)},
+    ),
+}
+
+
+@pytest.mark.parametrize("first_seed", range(0, 20, BATCH_SIZE))
+def test_budgets_and_consent_hold(first_seed):
+    for seed in range(first_seed, first_seed + BATCH_SIZE):
+        print(f"replay with: python -m tests.simulation {seed} --learning")
+        assert JobSimulation(seed).run().counts["saved_rounds"] > 0
+
+
+def test_trace_depends_only_on_the_seed():
+    assert JobSimulation(1).run().trace_digest == JobSimulation(1).run().trace_digest
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_planted_bug_is_found(monkeypatch, name):
+    expected_violation, fault_kinds, wrappers = BUGS[name]
+    plant_wrappers(monkeypatch, wrappers)
+    with pytest.raises(ViolationError, match=expected_violation):
+        for seed in range(10):
+            JobSimulation(seed, fault_kinds=fault_kinds).run()
