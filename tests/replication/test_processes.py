@@ -17,8 +17,8 @@ from tests.support.waiting import wait_until
 
 
 def read_saved_entries(cluster):
-    lines = [line for path in cluster.directory.glob("*/saved.jsonl") for line in path.read_bytes().split(b"\n")[:-1]]
-    entries = [msgspec.json.decode(line, type=tuple[float, Entry])[1] for line in lines]
+    lines = [line for path in cluster.directory.glob("*/saved.hex") for line in path.read_bytes().split(b"\n")[:-1]]
+    entries = [msgspec.msgpack.decode(bytes.fromhex(line.decode()), type=tuple[float, Entry])[1] for line in lines]
     return sorted(entries, key=lambda entry: entry.index)
 
 

@@ -15,6 +15,7 @@ from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 from padsum.protocol import messages, round_messages
 from padsum.protocol.assignments import create_planned_round
+from padsum.protocol.costs import SiteCosts
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
 from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
@@ -174,6 +175,7 @@ class LyingCoordinator:
             included_round_id=0,
             report_interval_s=5.0,
             stock_lifetime_s=30.0,
+            job_costs={model.job_id: SiteCosts()},
         )
         self.send(hospital_ids, acceptance)
 

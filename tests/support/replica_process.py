@@ -1,4 +1,4 @@
-"""A replica process that saves rounds whenever it leads, and appends each saved entry to `saved.jsonl`."""
+"""A replica process that saves rounds whenever it leads, and appends each saved entry to `saved.hex`."""
 
 import asyncio
 import contextlib
@@ -20,12 +20,12 @@ async def run_replica(config, size_bytes, interval_s):
     replica = RoundReplica(config, AuditLog(config.audit_directory))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(serve_replica(replica, config))
-        with (config.bundle_directory / "saved.jsonl").open("ab", buffering=0) as output:
+        with (config.bundle_directory / "saved.hex").open("ab", buffering=0) as output:
             while True:
                 leadership = await replica.wait_for_leadership()
                 with contextlib.suppress(ReplicationError):
                     entry = await save_round(replica, leadership, size_bytes)
-                    output.write(msgspec.json.encode((get_monotonic_time(), entry)) + b"\n")
+                    output.write(msgspec.msgpack.encode((get_monotonic_time(), entry)).hex().encode() + b"\n")
                 await asyncio.sleep(interval_s)
 
 
