@@ -19,7 +19,7 @@ import psutil
 import uvloop
 
 from padsum.config.federation import Federation
-from padsum.config.keys import KeySupply, has_link
+from padsum.config.keys import KeySupply
 from padsum.config.nodes import load_hospital_config, load_key_server_config
 from padsum.key_server.daemon import run_key_server
 from padsum.keys import endpoint, socket_endpoint
@@ -88,8 +88,8 @@ async def measure_rounds(directory: Path, arguments: argparse.Namespace, servers
     for hospital_id in range(arguments.hospitals):
         config = load_hospital_config(directory / f"hospital-{hospital_id}")
         clients.append(KeyClient(hospital_id, config.keys, config.credentials, config.data_directory))
-        clients[-1].set_roster(config.signed_roster)
-        peer_ids = [key for key in range(arguments.hospitals) if has_link(hospital_id, key, arguments.hubs)]
+        peer_ids = config.list_peer_ids(config.roster)
+        clients[-1].set_roster(config.signed_roster, peer_ids)
         while not (await clients[-1].get_stock(peer_ids, 30))[0].all():
             await asyncio.sleep(0.5)
     await run_round(clients, 0, arguments, Stopwatch(servers))

@@ -16,3 +16,5 @@ and its test had 11 of 15 connected sites, where the leader had waited before. T
 was permanent; `test_outage_of_a_hub_excludes_no_other_hospital_from_a_graph` is an expected failure.
 
 **Test.** `test_graph_is_complete_if_fewer_hubs_than_its_degree_remain`.
+
+**Superseded.** [`graph` now accepts no hubs](../decisions/hubs-in-the-roster.md), and this fix and its test are gone.

@@ -8,3 +8,5 @@ key shortage in the status.
 **Fix.** Both use `compute_min_hub_count`. It costs nothing. The rounds [still stop](hub-cannot-be-replaced.md).
 
 **Test.** `test_removal_says_when_too_few_hubs_remain_for_the_graph_scheme`.
+
+**Superseded.** [`graph` now accepts no hubs](../decisions/hubs-in-the-roster.md), and this fix and its test are gone.

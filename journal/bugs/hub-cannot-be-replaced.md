@@ -22,4 +22,4 @@ These were reasoned, not built.
 With the `graph` scheme, rounds stop before the threshold is reached, and a hospital's bundle does not name the scheme or its degree.
 `member remove` reports both cases. A hub that stays a member gets a new key with `member replace-key`.
 
-**Tests.** `tests/cluster/test_removed_hubs.py`, and `test_removed_hub_is_replaced_despite_key_devices`, an expected failure.
+**Tests.** `tests/cluster/test_removed_hubs.py`, and `tests/operations/test_hubs.py`. [The roster now lists the hubs](../decisions/hubs-in-the-roster.md).

@@ -9,14 +9,13 @@ from padsum.cli.member import app
 from padsum.config.address import Address
 from padsum.config.federation import Federation, HospitalSpec
 from padsum.config.keys import KeyDevice, KeySupply
-from padsum.config.nodes import get_hub_end_id, load_hospital_config
+from padsum.config.nodes import load_hospital_config
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import rosters
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.provision import provision_federation
 from padsum.protocol.roster import check_successor, sign_roster
-from padsum.scheduling.settings import RoundSettings
 
 
 class Publisher:
@@ -118,51 +117,24 @@ def test_removal_says_when_too_few_hubs_remain(tmp_path):
     provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=3)), tmp_path)
     outputs = [CliRunner().invoke(app, ["remove", str(tmp_path), member, "--offline"]).output for member in "501"]
     assert ["hubs" in output for output in outputs] == [False, False, True]
-    assert "an ID below 5 are now hubs" in outputs[-1]
-    assert "1 of key.hub_count=3 hubs" in outputs[-1]
+    assert "replaced by hospitals 3, 4" in outputs[-1]
+    assert load_authority(tmp_path).read_roster().roster.hub_ids == (2, 3, 4)
 
 
-@pytest.mark.parametrize(("hub_count", "graph_degree"), [(4, 3), (11, 0)])
-def test_removal_says_when_too_few_hubs_remain_for_the_graph_scheme(tmp_path, hub_count, graph_degree):
-    rounds = RoundSettings(scheme="graph", graph_degree=graph_degree)
-    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=hub_count), rounds=rounds), tmp_path)
-    first, second = (CliRunner().invoke(app, ["remove", str(tmp_path), hub, "--offline"]).output for hub in "01")
-    assert "No round can run" not in first
-    assert f"No round can run: the remaining {hub_count - 2} of key.hub_count={hub_count} hubs" in second
-
-
-def remove_hub_with_key_devices(directory):
-    """Return the command's output, and the links of hospital 5."""
+@pytest.mark.parametrize(("options", "answer"), [(["--yes"], ""), ([], "y\n")])
+def test_removal_that_leaves_key_devices_too_few_hubs_needs_a_confirmation(tmp_path, options, answer):
     hospital = HospitalSpec(key_devices=(KeyDevice(address=Address("127.0.0.1", 1), max_key_age_s=600),))
-    provision_federation(Federation(hospitals=(hospital,) * 14, key=KeySupply(hub_count=2)), directory)
-    output = CliRunner().invoke(app, ["remove", str(directory), "0", "--offline"], catch_exceptions=False).output
-    config, roster = load_hospital_config(directory / "hospital-5"), load_authority(directory).read_roster().roster
-    groups = config.keys.group_links(5, roster.hospital_ids, get_hub_end_id(config, roster))
-    return output, [peer_id for _, peer_ids in groups for peer_id in peer_ids]
+    provision_federation(Federation(hospitals=(hospital,) * 14, key=KeySupply(hub_count=2)), tmp_path)
+    assert CliRunner().invoke(app, ["remove", str(tmp_path), "13", "--offline"]).exit_code == 0
+    arguments = ["remove", str(tmp_path), "0", "--offline"]
 
+    result = CliRunner().invoke(app, arguments)
+    assert result.exit_code == 1 and "No round can run once hospital-0 is removed" in result.output
+    assert load_authority(tmp_path).read_roster().roster.hub_ids == (0, 1)
 
-def test_site_with_a_key_device_gains_no_link_by_a_removal(tmp_path):
-    output, peer_ids = remove_hub_with_key_devices(tmp_path)
-    assert "No round can run" in output
-    assert peer_ids == [1]
-
-
-@pytest.mark.xfail(
-    reason="only key servers have links to the members that replace hubs", strict=True, raises=AssertionError
-)
-def test_removed_hub_is_replaced_despite_key_devices(tmp_path):
-    _, peer_ids = remove_hub_with_key_devices(tmp_path)
-    assert len(peer_ids) > load_authority(tmp_path).federation.get_policy().collusion_threshold
-
-
-@pytest.mark.xfail(reason="a hospital's bundle names no scheme or graph_degree", strict=True, raises=AssertionError)
-def test_removed_hubs_are_replaced_for_the_graph_scheme(tmp_path):
-    rounds = RoundSettings(scheme="graph", graph_degree=3)
-    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=4), rounds=rounds), tmp_path)
-    for hub in "01":
-        CliRunner().invoke(app, ["remove", str(tmp_path), hub, "--offline"], catch_exceptions=False)
-    config, roster = load_hospital_config(tmp_path / "hospital-13"), load_authority(tmp_path).read_roster().roster
-    assert sum(key < get_hub_end_id(config, roster) for key in roster.hospital_ids) >= rounds.graph_degree
+    assert "No round can run" in CliRunner().invoke(app, [*arguments, *options], input=answer).output
+    roster = load_authority(tmp_path).read_roster().roster
+    assert (roster.hub_ids, load_hospital_config(tmp_path / "hospital-5").list_peer_ids(roster)) == ((1,), [1])
 
 
 def test_removal_of_a_hub_is_published_despite_an_unreadable_hospital_table(tmp_path, monkeypatch):
@@ -172,6 +144,6 @@ def test_removal_of_a_hub_is_published_despite_an_unreadable_hospital_table(tmp_
     monkeypatch.setattr(rosters, "fetch_rosters", lambda _: [publisher.committed] * 3)
     publisher.run_command("add")
     (load_authority(tmp_path).directory / "hospitals/14.toml").write_text("damaged")
-    with pytest.raises(ConfigError):
+    with pytest.warns(UserWarning, match=r"14\.toml"):
         publisher.run_command("remove", 0)
     assert 0 not in publisher.committed.roster.hospital_ids

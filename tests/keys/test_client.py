@@ -267,7 +267,7 @@ async def test_coordinator_cannot_act_as_a_key_server(network, start_silent_serv
 async def test_roster_reaches_the_key_servers_through_a_hospital(network):
     client, removed_client = network.create_client(4), network.create_client(5)
     pad = (await draw(removed_client, [4, 0]))[4]
-    client.set_roster(network.sign_roster([0, 1, 2, 3, 4, 12]))
+    client.set_roster(network.sign_roster([0, 1, 2, 3, 4, 12]), [0, 1, 2, 3, 12])
     await wait_until_async(lambda: (0, 12) in network.links[0].get_links() and (4, 12) in network.links[1].get_links())
     network.clock.now += 1
     assert await draw(removed_client, [4, 0]) == {}

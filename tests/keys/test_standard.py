@@ -40,7 +40,7 @@ class Relay:
         await self.stop_clients(hospital_ids)
         for hospital_id in hospital_ids:
             key_client = self.clients[hospital_id] = network.create_client(hospital_id, **setting_changes)
-            key_client.set_roster(network.sign_roster([0, 1], version=1))
+            key_client.set_roster(network.sign_roster([0, 1], version=1), [1 - hospital_id])
 
             def send_report(report, hospital_id=hospital_id):
                 self.report_count += 1

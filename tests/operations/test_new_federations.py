@@ -23,8 +23,8 @@ def run_init(directory, **table):
     ("table", "expected_text"),
     [
         ({"key": {"hub_count": 2}, "policy": {"collusion_threshold": 2}}, "hub_count = 2 must exceed"),
-        ({"key": {"hub_count": 4}, "rounds": {"scheme": "graph"}}, "graph_degree from 1 to 4"),
-        ({"key": {"hub_count": 4}, "rounds": {"scheme": "graph", "graph_degree": 5}}, "graph_degree from 1 to 4"),
+        ({"key": {"hub_count": 4}, "rounds": {"scheme": "graph"}}, "needs links between all"),
+        ({"key": {"hub_count": 4}, "rounds": {"scheme": "graph", "graph_degree": 3}}, "needs links between all"),
         ({"hospital": [{"key_device": [DEVICE]}] * 12, "rounds": {"timeout_s": 300}}, "no key outlives a round"),
         ({"coordinator": [{"etcd_client_address": "0.0.0.0:7402"}, {}, {}]}, "expected loopback"),
     ],

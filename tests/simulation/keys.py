@@ -60,7 +60,7 @@ class KeyClient:
         self._service, self._checker, self._process = service, checker, process
         self._timeline, self._hospital_id = service.timeline, process.machine.node_id
 
-    def set_roster(self, roster, hub_end_id=None):
+    def set_roster(self, roster, peer_ids):
         pass
 
     def start_session(self):

@@ -55,7 +55,7 @@ class KeyNetwork:
     async def start_server(self, server_id, age_s=100, observer=None):
         config = self.load_config(f"key-server-{server_id}")
         links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id, clock=self.clock)
-        links.set_hospitals(config.roster.hospital_ids)
+        links.set_hospitals(config.roster.hospital_ids, config.roster.hub_ids)
         links.reset_pools(age_s)
         self.links[server_id] = links
         event_count = len(self.events)
@@ -95,7 +95,7 @@ class KeyNetwork:
             hospital_id, replace(config.keys, **setting_changes), config.credentials, config.data_directory
         )
         self._stack.push_async_callback(client.close)
-        client.set_roster(config.signed_roster)
+        client.set_roster(config.signed_roster, config.list_peer_ids(config.roster))
         return client
 
     def create_session(self, name, server_id=0):

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.arguments import FederationArgument
+from padsum.cli.arguments import FederationArgument, YesOption
 from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
@@ -128,12 +128,17 @@ def remove_member(
     is_by_name: Annotated[
         bool, typer.Option("--by-name", help="Permanently revoke every key of this operator, also unknown ones.")
     ] = False,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
     from padsum.operations import membership
     from padsum.operations.rosters import fetch_rosters, open_latest_authority, publish_roster
 
     authority = open_latest_authority(directory, print, is_offline=offline)
+    if warning := membership.describe_lost_links(authority, member):
+        print(warning)
+        if not is_confirmed:
+            typer.confirm("Remove it anyway?", abort=True)
     try:
         removed_name = str(membership.remove_member(authority, member, is_by_name=is_by_name))
     except membership.UnknownMemberError:
@@ -146,13 +151,10 @@ def remove_member(
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
-    try:
-        if notice := membership.describe_hub_shortage(authority, roster):
-            print(notice)
-    finally:
-        # An unreadable table of another hospital must not delay a revocation.
-        if not offline:
-            publish_roster(directory, print)
+    if notice := membership.describe_new_hubs(authority):
+        print(notice)
+    if not offline:
+        publish_roster(directory, print)
 
 
 @app.command("replace-key")

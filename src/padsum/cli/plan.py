@@ -129,7 +129,7 @@ def plan_key_budget(
     job = convert_table(job_table, JobSpec, "the options")
     outages = Outages(downtime_fraction, outage_s) if downtime_fraction else None
     conditions = Conditions(dropout_count, outages=outages, has_split_pools=has_standard_devices)
-    report = build_report(links, policy, job, conditions, cadence_s, lifetime_s)
+    report = build_report(links, policy, job, conditions, cadence_s, lifetime_s, has_hubs=hub_count is not None)
     if is_json:
         print(msgspec.json.format(msgspec.json.encode(report).decode()))
     else:

@@ -191,7 +191,14 @@ def _recommend_upgrades(
 
 
 def build_report(
-    links: LinkRates, policy: Policy, job: JobSpec, conditions: Conditions, cadence_s: float, lifetime_s: float
+    links: LinkRates,
+    policy: Policy,
+    job: JobSpec,
+    conditions: Conditions,
+    cadence_s: float,
+    lifetime_s: float,
+    *,
+    has_hubs: bool,
 ) -> PlanReport:
     @cache
     def simulate_scheme(settings: RoundSettings, coordinate_fraction: float, absence_s: float) -> Budget | None:
@@ -242,8 +249,8 @@ def build_report(
     degree = choose_sparse_degree(count, policy)
     schemes = {
         "striped": describe_scheme(RoundSettings("striped")),
-        f"graph, degree {degree}": describe_scheme(RoundSettings("graph", degree)),
-        "graph, complete": describe_scheme(RoundSettings("graph")),
+        f"graph, degree {degree}": None if has_hubs else describe_scheme(RoundSettings("graph", degree)),
+        "graph, complete": None if has_hubs else describe_scheme(RoundSettings("graph")),
     }
     recommended_fraction = None
     if (striped := schemes["striped"]) and striped.rate_factor > 1:

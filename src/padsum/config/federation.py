@@ -220,15 +220,6 @@ def load_federation(path: Path) -> Federation:
     return parse_federation(read_table(path), path, path.parent)
 
 
-def compute_min_hub_count(federation: Federation) -> int:
-    """Return the number of hubs below which no round can run."""
-    policy, rounds = federation.get_policy(), federation.rounds
-    # Hospitals outside the hubs have no links to each other, so a complete graph includes only one of them.
-    complete_degree = policy.min_participants - 1
-    degree = min(rounds.graph_degree or complete_degree, complete_degree) if rounds.scheme == "graph" else 0
-    return max(policy.collusion_threshold + 1, degree)
-
-
 def check_new_federation(federation: Federation) -> None:
     """Refuse settings with which no round can run, or that expose etcd. An existing federation must still open."""
     policy, hub_count, rounds = federation.get_policy(), federation.key.hub_count, federation.rounds
@@ -236,10 +227,10 @@ def check_new_federation(federation: Federation) -> None:
         raise ConfigError(
             f"key.hub_count = {hub_count} must exceed policy.collusion_threshold = {policy.collusion_threshold}"
         )
-    if hub_count is not None and hub_count < compute_min_hub_count(federation):
+    if hub_count is not None and rounds.scheme == "graph":
         raise ConfigError(
-            f'rounds.scheme = "graph" with key.hub_count = {hub_count} reaches no min_participants = '
-            f'{policy.min_participants}: use "striped", or a rounds.graph_degree from 1 to {hub_count}'
+            f'rounds.scheme = "graph" needs links between all hospitals: remove key.hub_count = {hub_count}, '
+            'or use "striped"'
         )
     listed_devices = dict(enumerate(spec.key_devices for spec in federation.hospitals))
     devices_by_hospital = {key: listed_devices.get(key, ()) for key in range(federation.get_hospital_count())}

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from padsum.config.keys import KeyDevice, find_device, has_link
+from padsum.config.keys import KeyDevice, find_device, list_linked_ids, list_provisioned_hubs
 from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
 from padsum.errors import ConfigError
 
@@ -48,8 +48,9 @@ def check_key_devices(
     for device in own_devices:
         if any(peer_id == hospital_id or peer_id not in devices_by_hospital for peer_id in device.peer_ids):
             raise ConfigError(f"{setting_name}.peer_ids = {list(device.peer_ids)}: expected the IDs of other hospitals")
-    for peer_id, peer_devices in devices_by_hospital.items():
-        if (own_devices or peer_devices) and has_link(hospital_id, peer_id, hub_count):
+    hub_ids = list_provisioned_hubs(devices_by_hospital, hub_count)
+    for peer_id in list_linked_ids(hospital_id, devices_by_hospital, hub_ids):
+        if (peer_devices := devices_by_hospital[peer_id]) or own_devices:
             own_device, peer_device = find_device(own_devices, peer_id), find_device(peer_devices, hospital_id)
             _check_link_end(hospital_id, own_device, peer_id, peer_device)
             _check_link_end(peer_id, peer_device, hospital_id, own_device)

@@ -17,20 +17,14 @@ HubCount = Annotated[int, Meta(ge=1, le=65535)]
 ShardEnd = Literal["lower_id", "higher_id"]
 
 
-def has_link(hospital_id: int, peer_id: int, hub_count: int | None) -> bool:
-    """Return whether two hospitals share a key link. With `hub_count` None, every pair does."""
-    return hospital_id != peer_id and (hub_count is None or min(hospital_id, peer_id) < hub_count)
+def list_linked_ids(hospital_id: int, member_ids: Iterable[int], hub_ids: Collection[int] | None) -> list[int]:
+    """Return the sorted members that share a key link with `hospital_id`. With `hub_ids` None, every pair does."""
+    return sorted(set(member_ids if hub_ids is None or hospital_id in hub_ids else hub_ids) - {hospital_id})
 
 
-def compute_hub_end_id(hub_count: int, member_ids: Iterable[int]) -> int:
-    """Return the `hub_count` under which the first `hub_count` of `member_ids` are the hubs, despite removed IDs."""
-    return max([hub_count - 1, *sorted(member_ids)[:hub_count]]) + 1
-
-
-def choose_hub_end_id(hub_count: int, member_ids: Collection[int], collusion_threshold: int) -> int:
-    """Replace the removed hubs only once no round could run without them, since a hub needs more bandwidth."""
-    has_enough_hubs = sum(member_id < hub_count for member_id in member_ids) > collusion_threshold
-    return hub_count if has_enough_hubs else compute_hub_end_id(hub_count, member_ids)
+def list_provisioned_hubs(member_ids: Iterable[int], hub_count: int | None) -> tuple[int, ...] | None:
+    """Return the sorted members that `hub_count` made hubs. Key devices have links only to those."""
+    return None if hub_count is None else tuple(sorted(member_id for member_id in member_ids if member_id < hub_count))
 
 
 class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -45,7 +39,7 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # off because it is slower; turn it on to rehearse a deployment on such devices
     # (journal/decisions/standard-only-devices.md).
     standard_only: bool = False
-    # Only the links with an end whose hospital ID is below `hub_count` exist. None: all links.
+    # The hospitals with an ID below `hub_count` are the first roster's hubs. None: all links exist.
     hub_count: HubCount | None = None
     # None: "lower_id". `padsum init` sets "higher_id" with `hub_count`, so that a hospital outside the hubs needs one
     # key server instead of all (journal/decisions/key-server-sharding.md).
@@ -169,21 +163,15 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             max_key_age_s=self.max_key_age_s,
         )
 
-    def group_links(
-        self, hospital_id: int, member_ids: Iterable[int], hub_end_id: int | None = None
-    ) -> list[tuple[KeyDevice, list[int]]]:
-        """Return each endpoint of `hospital_id` with the sorted peers whose links it serves.
-
-        `hub_end_id` overrides `hub_count`.
-        """
+    def group_links(self, hospital_id: int, peer_ids: Iterable[int]) -> list[tuple[KeyDevice, list[int]]]:
+        """Return each endpoint of `hospital_id` with those of `peer_ids` whose links it serves."""
         groups: list[tuple[KeyDevice, list[int]]] = []
-        for peer_id in sorted(member_ids):
-            if has_link(hospital_id, peer_id, hub_end_id or self.hub_count):
-                device = self.get_device(hospital_id, peer_id)
-                if (peer_ids := next((ids for known, ids in groups if known == device), None)) is None:
-                    groups.append((device, [peer_id]))
-                else:
-                    peer_ids.append(peer_id)
+        for peer_id in peer_ids:
+            device = self.get_device(hospital_id, peer_id)
+            if (group_ids := next((ids for known, ids in groups if known == device), None)) is None:
+                groups.append((device, [peer_id]))
+            else:
+                group_ids.append(peer_id)
         return groups
 
     def get_device_name(self, device: KeyDevice) -> str:

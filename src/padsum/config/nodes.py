@@ -13,12 +13,21 @@ from cryptography import x509
 from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
-from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId, choose_hub_end_id
+from padsum.config.keys import (
+    Duration,
+    KeySettings,
+    KeyShard,
+    KeySupply,
+    NodeId,
+    list_linked_ids,
+    list_provisioned_hubs,
+)
 from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
+from padsum.legacy.roster import derive_hub_ids
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
@@ -136,13 +145,15 @@ class HospitalConfig(NodeConfig, frozen=True, kw_only=True):
     def load_signer(self) -> Signer:
         return self._load_member_signer(self.roster.hospitals)
 
-
-def get_hub_end_id(config: HospitalConfig, roster: Roster) -> int | None:
-    """Return the ID below which members are hubs. A site with a key device must gain no key server's link."""
-    hub_count = config.keys.hub_count
-    if hub_count is None or config.keys.devices:
-        return hub_count
-    return choose_hub_end_id(hub_count, roster.hospital_ids, config.policy.collusion_threshold)
+    def list_peer_ids(self, roster: Roster) -> list[int]:
+        """Return the sorted members of `roster` that share a key link with this hospital."""
+        hub_ids, hub_count = roster.hub_ids, self.keys.hub_count
+        if self.keys.devices:
+            # No roster creates a physical link, and a site with a key device must gain no key server's link instead.
+            hub_ids = list_provisioned_hubs(roster.hospital_ids, hub_count)
+        elif hub_ids is None and hub_count is not None:
+            hub_ids = derive_hub_ids(roster.hospital_ids, hub_count, self.policy.collusion_threshold)
+        return list_linked_ids(self.hospital_id, roster.hospital_ids, hub_ids)
 
 
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):

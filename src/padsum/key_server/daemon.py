@@ -24,7 +24,8 @@ MAINTENANCE_INTERVAL_S = 1.0
 def create_link_table(config: KeyServerConfig) -> LinkTable:
     """Return the links of `config`. Only the first start fills the pools to `initial_age_s`: a restart adds no key."""
     links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id)
-    links.set_hospitals(read_latest_roster(config).roster.hospital_ids)
+    roster = read_latest_roster(config).roster
+    links.set_hospitals(roster.hospital_ids, roster.hub_ids)
     if not path_exists(config.data_directory / ROSTER_FILE_NAME):
         links.reset_pools(config.supply.initial_age_s)
     return links

@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
-from padsum.config.keys import KeySupply, compute_hub_end_id
+from padsum.config.keys import KeySupply
+from padsum.legacy.roster import derive_hub_ids
 
 Link = tuple[int, int]
 Indexes = NDArray[np.intp]
@@ -70,16 +71,16 @@ class LinkTable:
         # Oldest first, and only for pools whose rate has changed.
         self._past_segments: dict[int, list[_Segment]] = {}
 
-    def set_hospitals(self, hospital_ids: Iterable[int]) -> None:
-        """Start empty pools for new links, and stop the links of hospitals that are not in `hospital_ids`."""
+    def set_hospitals(self, hospital_ids: Iterable[int], hub_ids: tuple[int, ...] | None = None) -> None:
+        """Start empty pools for new links, and stop those that have ended. The arguments are a roster's."""
         member_ids = np.unique(np.fromiter(hospital_ids, np.intp))
         shard_ids = member_ids[(member_ids >= self._first_hospital_id) & (member_ids < self._end_hospital_id)]
         lower_ids, higher_ids = (
             (member_ids, shard_ids) if self.supply.shard_by == "higher_id" else (shard_ids, member_ids)
         )
-        # A key server has no policy, so it also serves the members that may replace removed hubs later.
-        hub_end_id = compute_hub_end_id(self.supply.hub_count or _ID_LIMIT, member_ids.tolist())
-        lower_ids = lower_ids[lower_ids < hub_end_id, None]
+        if hub_ids is None and self.supply.hub_count is not None:
+            hub_ids = derive_hub_ids(member_ids.tolist(), self.supply.hub_count, None)
+        lower_ids = (lower_ids if hub_ids is None else lower_ids[np.isin(lower_ids, hub_ids)])[:, None]
         link_codes = np.append((lower_ids * _ID_LIMIT + higher_ids)[lower_ids < higher_ids], _ID_LIMIT**2)
 
         is_kept = np.isin(self._link_codes, link_codes)

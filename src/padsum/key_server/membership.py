@@ -27,7 +27,7 @@ class Membership:
     def _apply_roster(self, signed: SignedRoster) -> None:
         self.signed_roster, self.roster = signed, signed.roster
         revoke_keys(self.roster.revoked_keys)
-        self._service.links.set_hospitals(self.roster.hospital_ids)
+        self._service.links.set_hospitals(self.roster.hospital_ids, self.roster.hub_ids)
         self._service.copies.void_nonmembers(self.roster.hospital_ids)
         # A full or hung disk must not delay a lockout. After a restart the hospitals send the roster again.
         self.writer.schedule_write(signed)

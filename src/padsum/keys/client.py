@@ -87,11 +87,11 @@ class KeyClient:
         """The `min_lifetime_s` of the last `get_stock` call, which also governs the buffers."""
         return self._demand.min_lifetime_s
 
-    def set_roster(self, roster: SignedRoster, hub_end_id: int | None = None) -> None:
-        """Use the links of `roster`, connect to their servers, and send it to key servers that have an older one."""
+    def set_roster(self, roster: SignedRoster, peer_ids: Iterable[int]) -> None:
+        """Use the links to `peer_ids`, connect to their servers, and send `roster` to those with an older one."""
         self._roster = roster
-        groups = self._settings.group_links(self._hospital_id, roster.roster.hospital_ids, hub_end_id)
-        self._set_links({self._find_or_create_source(device, peer_ids[0]): peer_ids for device, peer_ids in groups})
+        groups = self._settings.group_links(self._hospital_id, peer_ids)
+        self._set_links({self._find_or_create_source(device, ids[0]): ids for device, ids in groups})
         self._push_roster()
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:

@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
-from padsum.config.nodes import HospitalConfig, get_hub_end_id, read_latest_roster
+from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.formatting import format_bytes, format_ids
 from padsum.keys.batch import BatchSource
 from padsum.keys.buffer import destroy_blocks
@@ -61,7 +61,7 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     """Return the severity and the text of the finding, for the load in `config.keys`."""
     roster = read_latest_roster(config).roster
     member_ids = roster.hospital_ids
-    groups = config.keys.group_links(config.hospital_id, member_ids, get_hub_end_id(config, roster))
+    groups = config.keys.group_links(config.hospital_id, config.list_peer_ids(roster))
     contexts, pad_bytes = DeviceContexts(config.credentials), _estimate_pad_bytes(config, len(member_ids))
     reports = await asyncio.gather(*(_check_source(config, contexts, *group, pad_bytes) for group in groups))
     stocks = [stock_bytes for report in reports for stock_bytes in report.stocks.values()]
@@ -69,7 +69,7 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     details = [f"{len(stocks)} of {link_count} have key, median stock {statistics.median(stocks or [0]):,.0f} B"]
     details += itertools.chain.from_iterable(report.notes for report in reports)
     severity: Severity = "ok"
-    if link_count <= config.policy.collusion_threshold and config.hospital_id >= (config.keys.hub_count or 0):
+    if link_count <= config.policy.collusion_threshold:
         severity = "failure"
         details.append(f"a round needs more links than collusion_threshold={config.policy.collusion_threshold}")
     elif len(stocks) < link_count:

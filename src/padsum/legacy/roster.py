@@ -91,9 +91,9 @@ def list_signatures(content: bytes, signature: bytes) -> list[tuple[object, byte
     return [(old.roster, signature), ((old.roster, record.keys, record.removals), record.signature)]
 
 
-def derive_hub_ids(member_ids: Collection[int], hub_count: int, collusion_threshold: int | None) -> list[int]:
+def derive_hub_ids(member_ids: Collection[int], hub_count: int, collusion_threshold: int | None) -> tuple[int, ...]:
     """Return the hubs of such a roster. A key server knows no threshold, so it serves every possible replacement."""
     provisioned_ids = sorted(member_id for member_id in member_ids if member_id < hub_count)
     if collusion_threshold is not None and len(provisioned_ids) > collusion_threshold:
-        return provisioned_ids
-    return sorted(member_ids)[:hub_count]
+        return tuple(provisioned_ids)
+    return tuple(sorted(member_ids)[:hub_count])

@@ -2,7 +2,8 @@
 
 import os
 import secrets
-from collections.abc import Container, Iterable
+import warnings
+from collections.abc import Container, Iterable, Set
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
@@ -29,13 +30,14 @@ from padsum.config.nodes import (
     read_signer,
 )
 from padsum.config.toml import build_table, convert_table, encode_table, keep_site_paths, read_table
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.operations.certificates import (
     CertificateAuthority,
     encode_pem,
     encode_private_key,
     list_certified_hosts,
 )
+from padsum.operations.hubs import HubChoice, choose_hubs
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflict, sign_roster
@@ -184,8 +186,27 @@ class Authority:
             with self.open_transaction() as transaction:
                 self.sign_next_roster(transaction, self.read_roster().roster)
 
-    def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        return self.write_roster(transaction, sign_roster(roster, self.signer))
+    def choose_hubs(self, member_ids: Set[int]) -> HubChoice:
+        def has_device(hospital_id: int) -> bool:
+            try:
+                return bool(self.read_hospital_spec(hospital_id).key_devices)
+            except (PadsumError, OSError) as error:
+                # This must not delay a revocation. A site with a device refuses new links by itself.
+                warnings.warn(f"assuming that hospital-{hospital_id} has no key device: {error}", stacklevel=1)
+                return False
+
+        return choose_hubs(self.federation, member_ids, has_device)
+
+    def sign_roster(
+        self,
+        transaction: Transaction,
+        roster: Roster,
+        keys: Iterable[IssuedKey] = (),
+        removals: Iterable[tuple[str, int]] = (),
+    ) -> SignedRoster:
+        """Sign and store `roster`, with the hubs for its members."""
+        roster = msgspec.structs.replace(roster, hub_ids=self.choose_hubs(roster.hospital_ids).hub_ids)
+        return self.write_roster(transaction, sign_roster(roster, self.signer, keys, removals))
 
     def sign_next_roster(
         self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey, removed_name: str | None = None
@@ -193,7 +214,7 @@ class Authority:
         previous, roster = self.read_recorded_roster(), msgspec.structs.replace(roster, version=roster.version + 1)
         keys = previous.keys_by_name | {key.name: key for key in new_keys}
         removals = previous.removals | ({(removed_name, roster.version)} if removed_name else set())
-        return self.write_roster(transaction, sign_roster(roster, self.signer, keys.values(), removals))
+        return self.sign_roster(transaction, roster, keys.values(), removals)
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
         """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""

@@ -13,10 +13,8 @@ from padsum.config.federation import (
     HospitalSpec,
     OperatorSpec,
     check_device_lifetimes,
-    compute_min_hub_count,
 )
 from padsum.config.key_devices import check_key_devices, confirm_key_ages
-from padsum.config.keys import choose_hub_end_id
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
@@ -28,6 +26,7 @@ from padsum.config.nodes import (
     load_node_config,
 )
 from padsum.errors import ConfigError
+from padsum.formatting import format_ids
 from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import ADDED_DIRECTORY_NAME, Authority
 from padsum.operations.bundles import (
@@ -47,6 +46,8 @@ from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, 
 from padsum.protocol.roster import IssuedKey, Member, Roster, compute_name_digest
 from padsum.storage import path_exists
 from padsum.transport.tls import Identity, parse_identity
+
+MAX_NAMED_COUNT = 20
 
 
 class UnknownMemberError(ConfigError):
@@ -157,22 +158,34 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
     return identity
 
 
-def describe_hub_shortage(authority: Authority, roster: Roster) -> str | None:
-    """Return what happens to the rounds if `roster` has too few of the provisioned hubs."""
-    federation, member_ids = authority.federation, roster.hospital_ids
-    hub_count, min_hub_count = federation.key.hub_count, compute_min_hub_count(federation)
-    if hub_count is None or (count := sum(key < hub_count for key in member_ids)) >= min_hub_count:
+def describe_lost_links(authority: Authority, reference: str) -> str | None:
+    """Return which hospitals the removal of that member would leave with too few key links, or None."""
+    roster = authority.read_roster().roster
+    try:
+        identity = find_member(authority, roster, reference)
+    except UnknownMemberError:
         return None
-    collusion_threshold = federation.get_policy().collusion_threshold
-    shortage = (
-        f"the remaining {count} of key.hub_count={hub_count} hubs are below the {min_hub_count} that "
-        f"rounds.scheme={federation.rounds.scheme} needs with collusion_threshold={collusion_threshold}"
+    if identity.role != "hospital":
+        return None
+    remaining_ids = roster.hospital_ids - {identity.node_id}
+    excluded_ids = authority.choose_hubs(remaining_ids).excluded_ids
+    if excluded_ids <= authority.choose_hubs(roster.hospital_ids).excluded_ids:
+        return None
+    scope = "" if excluded_ids == remaining_ids else f" with {format_ids('hospital', excluded_ids, MAX_NAMED_COUNT)}"
+    return (
+        f"No round can run{scope} once {identity} is removed: a hospital needs links to more than "
+        f"collusion_threshold={authority.federation.get_policy().collusion_threshold} hubs, and no command gives a key "
+        "device a link to a new hub. A removal cannot be undone; `padsum member replace-key` revokes only the keys."
     )
-    if (hub_end_id := choose_hub_end_id(hub_count, member_ids, collusion_threshold)) == hub_count:
-        return f"No round can run: {shortage}, and an added hospital does not replace a hub."
-    if any(authority.read_hospital_spec(key).key_devices for key in member_ids):
-        return f"No round can run with the hospitals that have a key device: {shortage}, and they gain no links."
-    return f"All hospitals with an ID below {hub_end_id} are now hubs, and must reach every key server: {shortage}."
+
+
+def describe_new_hubs(authority: Authority) -> str | None:
+    """Name the members that replace removed hubs, if any."""
+    hub_ids, hub_count = authority.read_roster().roster.hub_ids or (), authority.federation.key.hub_count or 0
+    if new_ids := [hub_id for hub_id in hub_ids if hub_id >= hub_count]:
+        names = format_ids("hospital", new_ids, len(new_ids))
+        return f"Removed hubs are replaced by {names}, which must reach every key server."
+    return None
 
 
 def replace_key(authority: Authority, reference: str, request_path: Path | None = None) -> NodeConfig:

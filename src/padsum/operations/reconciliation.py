@@ -7,8 +7,7 @@ from msgspec.structs import replace
 from padsum.operations.addresses import add_former_addresses
 from padsum.operations.authority import Authority
 from padsum.protocol.operators import OPERATOR_NAME_PREFIX
-from padsum.protocol.roster import SignedRoster, compute_name_digest, find_conflict, sign_roster
-from padsum.protocol.signing import Signer
+from padsum.protocol.roster import Roster, SignedRoster, compute_name_digest, find_conflict
 from padsum.replication.machine.recovery import get_majority
 
 
@@ -23,14 +22,16 @@ def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoste
         forks = [held for held in ordered if find_conflict(own, held)]
         if len(forks) >= (majority := get_majority(len(authority.federation.coordinators))):
             # One coordinator must not decide the base, since it may replay a roster that the others have refused.
-            merged = authority.write_roster(transaction, merge_rosters(forks[majority - 1], own, authority.signer))
+            base = forks[majority - 1]
+            keys, removals = base.keys_by_name.values(), base.removals | own.removals
+            merged = authority.sign_roster(transaction, merge_rosters(base, own), keys, removals)
             return [name for name, key in own.keys_by_name.items() if merged.keys_by_name.get(name) != key]
         if successors := [held for held in ordered if held not in forks and held.roster.version > own.roster.version]:
             authority.write_roster(transaction, successors[0])
     return []
 
 
-def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> SignedRoster:
+def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
     """Return a successor of both: `base` with the removals and revocations of `fork`, and without its other changes."""
     kept, other = base.roster, fork.roster
     removed_names = {name for name, _ in fork.removals - base.removals}
@@ -51,7 +52,7 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
         for item in kept.endpoints
         if item.role != "aggregator" or f"aggregator-{item.node_id}" not in removed_names
     ]
-    merged = replace(
+    return replace(
         kept,
         version=max(kept.version, other.version) + 1,
         hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
@@ -61,4 +62,3 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
         revoked_etcd_serials=tuple(sorted(serials)),
         endpoints=tuple(endpoints),
     )
-    return sign_roster(merged, signer, base.keys_by_name.values(), base.removals | fork.removals)

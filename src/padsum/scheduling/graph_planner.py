@@ -51,13 +51,11 @@ class GraphPlanner:
 
         supply = convert_to_pads(network.supply / (1 + network.is_split))
         is_complete = not 0 < self._degree < len(ready) - 1
-        if not is_complete:
-            members, period_s = self._choose_sparse_members(supply)
-            # With fewer hubs than the degree, the hubs and one other hospital still form a complete graph.
-            is_complete = math.isinf(period_s)
         if is_complete:
             exclusion_counts = np.array([self._exclusion_counts[i] for i in hospital_ids.tolist()])
             members, period_s = self._choose_clique(supply, exclusion_counts)
+        else:
+            members, period_s = self._choose_sparse_members(supply)
         if math.isinf(period_s):
             return Proposal(None, period_s, pad_bytes)
 
