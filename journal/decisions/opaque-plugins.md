@@ -27,6 +27,7 @@ A graceful exit would delete a plug-in's temporary files only if it does not han
 
 **The duration is signed.** Requiring it would have broken every existing job file, and timing the operator's machine is another guess. The default is half of the round interval, which delays no paced round.
 Unpaced rounds now take 10 s unless the job sets less. A value that is too low [pauses the job](failure-detection.md). A late call is killed; 0.4.0 delivered it later, which hid that most rounds were noise.
+Killing it at the round's deadline was a mistake: after a slow import, every call was late and caused another import, and the PyTorch example never trained. A call now has the whole duration before it is killed.
 The import counts too, since many clients load their data there. For the same reason, a private hospital no longer reports that its parameter count differs, which may follow from its classes.
 
 **Statistics are bounded for the hospital.** Scaling down the 125 values of a final round [gave no AUC](../bugs/flower-scores-depend-on-training-records.md). Two values do; [the manual](../../docs/privacy.md#hospital-level-statistics) has the widths.

@@ -90,3 +90,17 @@ def test_default_duration_follows_the_round_interval():
     assert [set_default_duration(job, interval_s).training_s for interval_s in (0, 180)] == [10, 90]
     assert set_default_duration(replace(job, training_s=2.0), 180).training_s == 2
     assert set_default_duration(build_job(), 180).training_s is None
+
+
+def test_plugin_trains_although_its_import_and_one_call_together_exceed_the_duration(tmp_path):
+    (path := tmp_path / "slow.py").write_text(
+        "import time\n"
+        "time.sleep(1.5)\n"
+        "class Trainer:\n"
+        "    __init__ = predict = lambda *_: None\n"
+        "    get_initial_parameters = lambda _: [0]\n"
+        "    train = lambda self, parameters, *_: time.sleep(1.5) or parameters + 1\n"
+    )
+    model = create_model(build_job(trainer=f"{path}:Trainer", training_s=3.0), np.zeros(1, np.float32))
+    with closing(build_contributor(trainer=model.job.trainer)) as contributor:
+        wait_until(lambda: contributor.compute(model).values.any(), "an update is in time")

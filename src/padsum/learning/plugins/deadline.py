@@ -17,9 +17,10 @@ Result = TypeVar("Result")
 
 
 class DeadlineTrainer:
-    """All calls after `start_round` share one deadline, at which a call is killed and raises TrainerError.
+    """All calls after `start_round` share one deadline, at which they raise TrainerError.
 
-    Loading counts towards it, since a module can read records at its import, but goes on for the next round.
+    Loading counts towards it, since a module can read records at its import. A late call is killed only once it has
+    itself run for `duration_s`. Otherwise each import could delay a call whose end requires another import.
     """
 
     def __init__(self, process: IsolatedTrainer, duration_s: float) -> None:
@@ -50,9 +51,9 @@ class DeadlineTrainer:
 
         def run_call() -> Result:
             self._process.load_plugin()
-            if (timeout_s := deadline - get_monotonic_time()) <= 0:
+            if get_monotonic_time() >= deadline:
                 raise TimeoutError
-            return call(timeout_s)
+            return call(self.duration_s)
 
         # In another thread, because the time that a killed process needs to end depends on its memory.
         future = self._executor.submit(run_call)
