@@ -10,7 +10,7 @@ import msgspec
 from padsum.config.toml import Table, convert_table, read_table
 from padsum.errors import ConfigError, check_format_version
 from padsum.legacy.decisions import upgrade_decisions
-from padsum.storage import decode_with_checksum, path_exists
+from padsum.storage import decode_with_checksum, path_exists, read_if_exists
 from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
 
 SETTINGS_FILE_NAME = "site.toml"
@@ -78,8 +78,8 @@ class Decisions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_decisions(bundle_directory: Path) -> Decisions | None:
     """Return None if the site has made no decision. Raise ConfigError if its decisions are damaged or have vanished."""
-    marker = _read_file(bundle_directory / DECISIONS_MARKER_NAME)
-    content = _read_file(path := bundle_directory / DECISIONS_FILE_NAME)
+    marker = read_if_exists(bundle_directory / DECISIONS_MARKER_NAME)
+    content = read_if_exists(path := bundle_directory / DECISIONS_FILE_NAME)
     try:
         fields = None if content is None else decode_with_checksum(content, dict, msgspec.json)
         if fields is not None and fields.get("format_version") != 1:
@@ -96,13 +96,6 @@ def read_decisions(bundle_directory: Path) -> Decisions | None:
             "`padsum site resume`, `pause` or `leave`"
         )
     return None
-
-
-def _read_file(path: Path) -> bytes | None:
-    try:
-        return path.read_bytes()
-    except FileNotFoundError:
-        return None
 
 
 def read_consent(bundle_directory: Path) -> Consent:

@@ -11,7 +11,7 @@ from padsum.errors import check_format_version
 from padsum.legacy.log_state import upgrade_hospital_state
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.roster import SignedRoster
-from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, read_if_exists, write_durably
 
 STATE_FORMAT_VERSION = 2
 STATE_FILE_NAME = "version.msgpack"
@@ -30,15 +30,14 @@ class _StateFile(msgspec.Struct):
 
 def read_state(data_directory: Path) -> DurableState:
     """A missing or damaged file is the same as an empty disk, which the protocol tolerates."""
-    path = data_directory / STATE_FILE_NAME
+    if (data := read_if_exists(path := data_directory / STATE_FILE_NAME)) is None:
+        return DurableState()
     try:
-        file = decode_with_checksum(path.read_bytes(), _StateFile, msgspec.msgpack)
+        file = decode_with_checksum(data, _StateFile, msgspec.msgpack)
         if file.format_version == 1:
             return msgspec.msgpack.decode(upgrade_hospital_state(file.state, file.witness), type=DurableState)
         check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
         return msgspec.msgpack.decode(file.state, type=DurableState)
-    except FileNotFoundError:
-        return DurableState()
     except (msgspec.DecodeError, ValueError) as error:
         logger.error("%s is damaged, so the leader must confirm the current version: %s", path, error)
         return DurableState()

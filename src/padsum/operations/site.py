@@ -43,7 +43,7 @@ from padsum.hospital.status import (
 from padsum.hospital.status_text import format_job
 from padsum.legacy.decisions import CONSENT_FILE_NAME
 from padsum.operations.transaction import Transaction, open_transaction
-from padsum.storage import encode_with_checksum
+from padsum.storage import encode_with_checksum, path_exists
 
 STATUS_TIMEOUT_S = 5.0
 
@@ -103,7 +103,7 @@ def write_consent(transaction: Transaction, bundle_directory: Path, change: Call
 
 def pin_decisions(bundle_directory: Path) -> None:
     """Give the decisions of an earlier release, and an edited `require_approval`, their checksummed copy."""
-    has_earlier_file = (earlier_path := bundle_directory / CONSENT_FILE_NAME).exists()
+    has_earlier_file = path_exists(earlier_path := bundle_directory / CONSENT_FILE_NAME)
     if has_earlier_file or _collect_decisions(bundle_directory) != (read_decisions(bundle_directory) or Decisions()):
         with open_transaction(bundle_directory) as transaction:
             write_consent(transaction, bundle_directory, lambda consent: consent)
