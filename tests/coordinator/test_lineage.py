@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.lineage import build_lineage
-from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, TermStarted, apply_entry
+from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, TermStarted
+from padsum.protocol.log_transitions import apply_entry
 from padsum.replication.machine.ordering import lacks_entry
 from padsum.replication.messages import LocalState
 

@@ -14,6 +14,7 @@ from padsum.protocol.hospital.machine import Hospital, HospitalIdentity
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.leader import effects as leader_effects
 from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log_transitions import apply_entry
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
@@ -160,7 +161,7 @@ class Script:
 
     def _append_entry(self, body):
         entry = log.create_entry(self.state, body, self.term, 0, self.now, AUTHORITY)
-        self.state = log.apply_entry(self.state, entry)
+        self.state = apply_entry(self.state, entry)
         self.entries.append(entry)
         return entry
 

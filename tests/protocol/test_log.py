@@ -9,6 +9,7 @@ from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol import log
 from padsum.protocol.errors import LogError, ProtocolError
+from padsum.protocol.log_transitions import apply_entry
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
@@ -45,7 +46,7 @@ def create_entry(state, body, term=1):
 
 def extend_log(state, *bodies, term=1):
     for body in bodies:
-        state = log.apply_entry(state, create_entry(state, body, term))
+        state = apply_entry(state, create_entry(state, body, term))
     return state
 
 
@@ -119,7 +120,7 @@ def test_rounds_are_ordered_only_within_their_job():
 def test_first_change_after_an_upgrade_names_the_job_and_keeps_its_implicit_reservation():
     state, reservation = log.LogState(), {"type": "RoundsReserved", "first_round_id": 1}
     for body in (replace(JOB, job_id=""), reservation, close_round(3, ""), save_round(3, job_id="")):
-        state = log.apply_entry(state, log.Entry(state.index + 1, state.head_hash, 1, 0, 0.0, log.encode_body(body)))
+        state = apply_entry(state, log.Entry(state.index + 1, state.head_hash, 1, 0, 0.0, log.encode_body(body)))
     state = extend_log(state, log.JobChanged("stopped", b"next model", False, JOB_ID))
     assert (list(state.jobs), state.job.version.round_id, state.next_round_id) == ([JOB_ID], 3, 7)
 
@@ -136,12 +137,12 @@ def test_changed_entry_breaks_its_signature_and_the_chain(change):
     state = apply_bodies()
     entry = create_entry(state, log.TermStarted())
     log.verify_entry(entry, ROSTER)
-    successor = create_entry(log.apply_entry(state, entry), log.TermStarted())
+    successor = create_entry(apply_entry(state, entry), log.TermStarted())
     changed_entry = replace(entry, **change)
     with pytest.raises(ProtocolError, match="coordinator_id="):
         log.verify_entry(changed_entry, ROSTER)
     with pytest.raises(LogError, match="does not extend"):
-        log.apply_entry(log.apply_entry(state, changed_entry), successor)
+        apply_entry(apply_entry(state, changed_entry), successor)
 
 
 def test_hash_and_signature_cover_the_stored_body():

@@ -1,5 +1,7 @@
 """The sum that is revealed only once, with real state machines and real records of the sites."""
 
+from functools import partial
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,7 @@ from padsum.events import MessageRefused, ResponseSent, UpdateMasked
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.protocol import log
 from padsum.protocol.hospital import effects
+from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.leader import planning
 from padsum.protocol.round_messages import Close, Confirm, Reject, Response, Unmask, Upload
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
@@ -61,7 +64,7 @@ class ReleaseScript(Script):
         super().__init__()
         self.encoders = [RecordingEncoder(self._generator) for _ in self.hospitals]
         for hospital, encoder in zip(self.hospitals, self.encoders, strict=True):
-            hospital._updates._encoder = encoder
+            hospital._create_updates = partial(Updates, encoder, 600.0)
 
     def load_model(self, data):
         return ReleaseModel(Script.load_model(data).steps)

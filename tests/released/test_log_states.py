@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.round_log import RoundStore
-from padsum.protocol.log import Entry, LogState, apply_entry
+from padsum.protocol.log import Entry, LogState
+from padsum.protocol.log_transitions import apply_entry
 from padsum.replication.segments import SegmentHeader
 from tests.released.log_states import STATES_PATH, read_entries
 from tests.released.recording import FOURTH_COMMIT

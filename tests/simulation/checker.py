@@ -39,7 +39,8 @@ class Round:
 class HospitalMemory:
     """What the checker knows about one hospital process."""
 
-    updates: list = field(default_factory=list)
+    # By plan hash.
+    updates: dict = field(default_factory=dict)
     # By round ID: the pads that peers drew, as a mapping from symbols to key ID, and those in the response.
     fetched_key_ids: dict = field(default_factory=lambda: defaultdict(dict))
     consumed_key_ids: dict = field(default_factory=lambda: defaultdict(list))
@@ -77,12 +78,15 @@ class Checker:
             self._timeline.report_violation(promise, detail)
         return condition
 
-    def observe_update(self, process, update):
+    def observe_update(self, process, plan_hash, update):
         updates = self._memories[process].updates
         self.require(
-            all(update is not other for other in updates), "P1", f"{process.machine.name} masks an update twice"
+            all(update is not other for other in updates.values()),
+            "P1",
+            f"{process.machine.name} masks an update twice",
         )
-        updates.append(update)
+        self.require(plan_hash not in updates, "P1", f"{process.machine.name} takes two updates for one plan")
+        updates[plan_hash] = update
 
     def observe_delivery(self, process, round_id, buffers):
         self._memories[process].buffers_by_round[round_id] += buffers
@@ -197,7 +201,10 @@ class Checker:
         if hospital_id in round_.uploads:
             self.require(round_.uploads[hospital_id] == upload, "P1", f"{label} differs from an earlier one")
             return
-        round_.uploads[hospital_id], round_.updates[hospital_id] = upload, self._memories[process].updates[-1]
+        round_.uploads[hospital_id], round_.updates[hospital_id] = (
+            upload,
+            self._memories[process].updates[upload["manifest"][0]],
+        )
         self._check_mask(upload["payload"], label)
         key_ids = upload["manifest"][3]
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):

@@ -110,7 +110,7 @@ class Contributor:
         return self._generator.choice([[0] * length, [bound] * length, *[random_values] * 3])
 
     def encode(self, contribution, model, encoding=b"", honest_count=None, plan_hash=b""):
-        self._checker.observe_update(self._process, contribution)
+        self._checker.observe_update(self._process, plan_hash, contribution)
         return np.array(contribution)
 
     def record_round_outcome(self, included):

@@ -87,12 +87,12 @@ class ObservedContributor(Contributor):
         super().__init__(*arguments, ledger=open_ledger(config))
         self._process = process
 
-    def encode(self, contribution, model, *arguments):
+    def encode(self, contribution, model, encoding, honest_count, plan_hash):
         machine, progress = self._process.machine, model.progress
         simulation = machine.simulation
         contribution.noise_secret = simulation.generator.randbytes(32)
-        symbols = super().encode(contribution, model, *arguments)
-        simulation.checker.observe_update(self._process, update := symbols.tolist())
+        symbols = super().encode(contribution, model, encoding, honest_count, plan_hash)
+        simulation.checker.observe_update(self._process, plan_hash, update := symbols.tolist())
         simulation.budgets.observe_update(update, progress.job_id, progress.split, *simulation.last_quantization)
         return symbols
 

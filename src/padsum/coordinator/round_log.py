@@ -9,6 +9,7 @@ from padsum.legacy.log_state import LAST_SEGMENT_FORMAT_VERSION, upgrade_log_sta
 from padsum.protocol import log
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.log import Entry, LogState
+from padsum.protocol.log_transitions import apply_entry
 from padsum.replication.records import LogRecord
 from padsum.replication.store import ReplicaStore
 
@@ -25,7 +26,7 @@ class RoundLogFormat:
         return msgspec.msgpack.decode(data, type=LogState)
 
     def apply_entry(self, state: LogState, entry: Entry) -> LogState:
-        return log.apply_entry(state, entry)
+        return apply_entry(state, entry)
 
     def verify_blobs(self, state: LogState, entry: Entry, blobs: Mapping[bytes, bytes]) -> None:
         if isinstance(body := entry.body, log.RoundSaved):

@@ -1,4 +1,4 @@
-"""The hash-chained round log: its entries and the state that they add up to."""
+"""The hash-chained round log: its entries and the state that they add up to. `log_transitions` adds them."""
 
 from functools import cached_property
 from typing import Final, Literal, cast
@@ -6,19 +6,17 @@ from typing import Final, Literal, cast
 import msgspec
 from msgspec.structs import replace
 
-from padsum.legacy.entries import IMPLICIT_RESERVATION_COUNT, upgrade_body
+from padsum.legacy.entries import upgrade_body
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.masking.id_sets import Ids
 from padsum.protocol.costs import PrivacyCosts, RoundCost
-from padsum.protocol.errors import LogError, ProtocolError
+from padsum.protocol.errors import ProtocolError
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
-from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 JobStatus = Literal["running", "paused", "stopped"]
-MAX_JOB_IMPORT_COUNT = 16
 ENTRY_FORMAT_VERSION: Final = 2
 
 
@@ -350,210 +348,3 @@ def verify_entry(entry: Entry, roster: Roster) -> None:
     if member is None:
         raise ProtocolError(f"{signer_name} is not in roster version={roster.version}")
     verify_signature(member.public_key, "entry", replace(entry, signature=b""), entry.signature, signer_name)
-
-
-def apply_entry(state: LogState, entry: Entry) -> LogState:
-    """Return the state after `entry`. Raise LogError if it breaks the hash chain or the order of a round's states."""
-    if entry.index != state.index + 1 or entry.previous_hash != state.head_hash:
-        raise LogError(f"entry index={entry.index} does not extend the log at index={state.index}")
-    return apply_body(state, entry)
-
-
-def apply_body(state: LogState, entry: Entry) -> LogState:
-    """Like `apply_entry`, for a reader that skips the entries of replication and so cannot follow the hash chain."""
-    state = replace(state, index=entry.index, head_hash=entry.entry_hash)
-    match body := entry.body:
-        case RoundsReserved():
-            return _apply_reservation(state, entry, body)
-        case RoundClosed():
-            return _apply_closed_round(state, entry, body)
-        case RoundSaved():
-            return _apply_saved_round(state, entry, body)
-        case RoundAbandoned():
-            return _apply_abandoned_round(state, entry, body)
-        case JobChanged():
-            return _apply_job_change(state, entry, body)
-        case CostsMigrated(costs):
-            return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
-        case RosterChanged(signed_roster):
-            for job in state.jobs.values():
-                _require_no_round(job, body)
-            if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
-                raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
-            witness_entry = state.witness_entry if state.signed_roster is None else entry
-            return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
-        case LogRecovered():
-            return _apply_recovery(state, entry, body)
-        case TermStarted() | VotersChanged() | JobArchived():
-            return state
-        case AggregatesPruned(checkpoint_index, checkpoint_round_id):
-            last_index = min((job.checkpoint.entry_index for job in state.jobs.values()), default=0)
-            if not state.pruned_index <= checkpoint_index <= last_index:
-                raise LogError(f"checkpoint_index={checkpoint_index} is outside {state.pruned_index}..{last_index}")
-            return replace(state, pruned_index=checkpoint_index, pruned_round_id=checkpoint_round_id)
-
-
-def _change_job_costs(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
-    """A finished job can be extended, and so stays open until it is stopped or the next one replaces it."""
-    if not body.job_id:
-        return costs
-    if body.is_new_job:
-        costs = costs.end_jobs(costs.jobs, "closed").add_job(body.job_id)
-    return costs.end_jobs([body.job_id], "closed") if body.status == "stopped" else costs
-
-
-def _apply_job_change(state: LogState, entry: Entry, body: JobChanged) -> LogState:
-    """A new job continues the version numbers and the participation record of the job that it replaces."""
-    job_id = body.job_id if body.is_new_job else body.job_id or state.job_id
-    # The first change after an upgrade names the job.
-    previous_id = state.job_id if body.is_new_job or state.job_id == UNNAMED_JOB_ID else job_id
-    job = _require_job(state, previous_id)
-    _require_no_round(job, body)
-    if body.is_new_job:
-        job = replace(job, closed_round_count=0, import_ids={})
-    version = ModelVersion(job.version.round_id, entry.index, body.model_digest)
-    changed_job = replace(job, status=body.status, version=version, version_entry=entry, checkpoint=version)
-    return replace(
-        state,
-        jobs={key: item for key, item in state.jobs.items() if key != previous_id} | {job_id: changed_job},
-        first_job_index=entry.index if job.status is None else state.first_job_index,
-        privacy_costs=_change_job_costs(state.privacy_costs, body),
-    )
-
-
-def _require_job(state: LogState, job_id: str) -> JobState:
-    """An entry that names no job belongs to the only one."""
-    if job_id and job_id not in state.jobs:
-        raise LogError(f"job_id={job_id} is not one of {list(state.jobs)}")
-    return state.get_job(job_id or state.job_id)
-
-
-def _put_job(state: LogState, job_id: str, job: JobState) -> LogState:
-    return replace(state, jobs=state.jobs | {job_id or state.job_id: job})
-
-
-def _require_no_round(job: JobState, body: Body) -> None:
-    if job.closed_entries:
-        raise LogError(f"{type(body).__name__} cannot be appended while round_id={job.active_round_ids[0]} is active")
-
-
-def _skip_round_ids(state: LogState, round_id_floor: int) -> LogState:
-    jobs = {job_id: replace(job, last_round_id=round_id_floor) for job_id, job in state.jobs.items()}
-    return replace(state, jobs=jobs, round_id_floor=round_id_floor)
-
-
-def _apply_reservation(state: LogState, entry: Entry, body: RoundsReserved) -> LogState:
-    if entry.format_version and body.first_round_id < state.next_round_id:
-        raise LogError(f"first_round_id={body.first_round_id} is below next_round_id={state.next_round_id}")
-    if entry.term != state.reserved_term:
-        state = _skip_round_ids(state, body.first_round_id - 1)
-    return replace(state, reserved_round_id=body.first_round_id + body.count - 1, reserved_term=entry.term)
-
-
-def _use_round_id(state: LogState, entry: Entry, body: RoundClosed | RoundAbandoned) -> LogState:
-    """Apply the first entry of a round. An earlier release has checked its IDs by its own rule."""
-    job, round_id = _require_job(state, body.job_id), body.round_id
-    if any(round_id in other.active_round_ids for other in state.jobs.values()):
-        raise LogError(f"round_id={round_id} is already closed")
-    if not entry.format_version:
-        state = replace(state, reserved_round_id=max(state.reserved_round_id, round_id + IMPLICIT_RESERVATION_COUNT))
-    elif not (last_round_id := max(job.last_round_id, state.round_id_floor)) < round_id <= state.reserved_round_id:
-        raise LogError(
-            f"round_id={round_id} is not active, and not between last_round_id={last_round_id} "
-            f"and reserved_round_id={state.reserved_round_id}"
-        )
-    return _put_job(state, body.job_id, replace(job, last_round_id=max(job.last_round_id, round_id)))
-
-
-def _end_round(job: JobState, round_id: int) -> JobState:
-    if job.active_round_ids[:1] != (round_id,):
-        raise LogError(f"round_id={round_id} is not active, or not the first of {list(job.active_round_ids)}")
-    return replace(job, closed_entries=job.closed_entries[1:])
-
-
-def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> LogState:
-    if body.plan and body.plan.round_id != body.round_id:
-        raise LogError(f"round_id={body.round_id} is closed with the plan of round_id={body.plan.round_id}")
-    state = _use_round_id(state, entry, body)
-    if body.cost:
-        state = replace(state, privacy_costs=state.privacy_costs.add_round(body.cost, body.participant_ids))
-    job = _require_job(state, body.job_id)
-    import_ids = {
-        hospital_id: (*job.import_ids.get(hospital_id, ()), import_id)[-MAX_JOB_IMPORT_COUNT:]
-        for hospital_id, import_id in body.import_ids or ()
-    }
-    job = replace(
-        job,
-        closed_entries=(*job.closed_entries, entry),
-        closed_round_count=job.closed_round_count + 1,
-        import_ids=job.import_ids | import_ids if import_ids else job.import_ids,
-    )
-    return _put_job(state, body.job_id, job)
-
-
-def _apply_abandoned_round(state: LogState, entry: Entry, body: RoundAbandoned) -> LogState:
-    if (job := _require_job(state, body.job_id)).closed_entries:
-        job = _end_round(job, body.round_id)
-    else:
-        state = _use_round_id(state, entry, body)
-        job = _require_job(state, body.job_id)
-    return replace(
-        _put_job(state, body.job_id, replace(job, abandoned_round_id=body.round_id)),
-        abandoned_round_count=state.abandoned_round_count + 1,
-        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes,
-    )
-
-
-def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogState:
-    previous = _require_job(state, body.job_id)
-    job = _end_round(previous, body.round_id)
-    if cast(RoundClosed, previous.closed_entries[0].body).participant_ids != body.participant_ids:
-        raise LogError(f"round_id={body.round_id} was not closed with these participant_ids")
-    version, saved_count = ModelVersion(body.round_id, entry.index, body.model_digest), job.saved_round_count + 1
-    included_ids = {
-        key: (*job.included_round_ids.get(key, ()), body.round_id)[-MAX_ACTIVE_ROUND_COUNT:]
-        for key in body.participant_ids
-    }
-    job = replace(
-        job,
-        version=version,
-        version_entry=entry,
-        checkpoint=version if body.has_checkpoint else job.checkpoint,
-        saved_round_count=saved_count,
-        saved_wall_time=entry.wall_time,
-        included_round_ids=job.included_round_ids | included_ids,
-        included_round_counts=job.included_round_counts | dict.fromkeys(body.participant_ids, saved_count),
-    )
-    return replace(
-        _put_job(state, body.job_id, job),
-        saved_round_count=state.saved_round_count + 1,
-        update_count=state.update_count + len(body.participant_ids),
-        used_key_bytes=state.used_key_bytes + body.used_key_bytes,
-        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes + (body.lost_key_bytes or 0),
-    )
-
-
-def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
-    if body.round_id_floor < state.last_round_id:
-        raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
-    state = replace(_skip_round_ids(state, body.round_id_floor), recovery_term=entry.term, witness_entry=entry)
-    if not body.is_forced:
-        return state
-    # A log without a job gets a version too, since hospitals may hold those of a lost one.
-    jobs = {
-        job_id: replace(
-            job,
-            closed_entries=(),
-            version=ModelVersion(body.round_id_floor, entry.index, job.version.digest),
-            version_entry=entry,
-        )
-        for job_id, job in (state.jobs or {UNNAMED_JOB_ID: JobState(last_round_id=body.round_id_floor)}).items()
-    }
-    return replace(
-        state,
-        jobs=jobs,
-        abandoned_round_count=state.abandoned_round_count + len(state.closed_entries),
-        forced_recovery_term=entry.term,
-        forced_recovery_time=max(state.forced_recovery_time, entry.wall_time),
-        privacy_costs=state.privacy_costs.end_jobs(state.privacy_costs.jobs, "lost"),
-    )
