@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from padsum import events
 from padsum.aggregator.daemon import AggregatorNode
 from padsum.config.keys import KeySettings, KeyShard
+from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import HospitalEnvironment, run_hospital
 from padsum.protocol.signing import Signer
@@ -122,6 +123,7 @@ class HospitalMachine(Machine):
             max_staleness_s=5.0,
             coordinator_addresses=self.get_coordinator_addresses(),
             keys=keys,
+            list_peer_ids=lambda roster: HospitalConfig.list_peer_ids(config, roster),
         )
         contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
         environment = HospitalEnvironment(
