@@ -22,7 +22,7 @@ class FakeClient:
         }
         self._status, self._failed_poll_number = create_status().replication, failed_poll_number
         self._replicas = list(self._status.replicas)
-        self._replicas[2] = replace(self._replicas[2], fault=fault)
+        self._replicas[2] = replace(self._replicas[2], faults=(fault,) if fault else ())
 
     async def get_replica_statuses(self):
         self.poll_count += 1

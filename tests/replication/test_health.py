@@ -121,14 +121,25 @@ async def test_route_fault_hides_no_other_fault_from_a_rolling_restart(fields, e
         await restart_coordinators(client, print, timeout_s=0)
 
 
-@pytest.mark.parametrize(("undialable_ids", "expected_ids"), [((), [1, 2, 0]), ((2,), [1, 0, 2])])
-async def test_rolling_restart_reloads_outdated_addresses_first(monkeypatch, undialable_ids, expected_ids):
-    replication = create_status().replication
-    *others, moved = replication.replicas
-    replicas = (*(replace(item, undialable_ids=undialable_ids) for item in others), moved)
-    statuses = {key: replace(replication, coordinator_id=key, leader_id=0, replicas=replicas) for key in range(3)}
+@pytest.mark.parametrize(
+    ("leader_id", "changes", "expected_ids"),
+    [
+        (0, {}, [1, 2, 0]),
+        (0, {"undialable_ids": (2,)}, [0, 1, 2]),
+        (2, {"undialable_ids": (2,), "state": "joining"}, [0, 1, 2]),
+    ],
+)
+async def test_rolling_restart_reloads_outdated_addresses_first(monkeypatch, leader_id, changes, expected_ids):
+    replication = replace(create_status().replication, leader_id=leader_id)
+    replicas = (replace(replication.replicas[0], **changes), *replication.replicas[1:])
+    statuses = {key: replace(replication, coordinator_id=key, replicas=replicas) for key in range(3)}
+
+    def reload_addresses(_, replica_id, *__):
+        statuses[replica_id] = replace(replication, coordinator_id=replica_id)
+        return statuses
+
     client = mock.Mock(coordinators=range(3), get_replica_statuses=mock.AsyncMock(return_value=statuses))
-    restart = mock.AsyncMock(return_value=statuses)
+    restart = mock.AsyncMock(side_effect=reload_addresses)
     monkeypatch.setattr("padsum.operations.maintenance._restart_coordinator", restart)
     monkeypatch.setattr("padsum.operations.maintenance.hand_over_leadership", mock.AsyncMock())
 

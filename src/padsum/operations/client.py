@@ -80,7 +80,8 @@ def describe_problem(statuses: ReplicaStatuses) -> str | None:
 def describe_recovery_cause(statuses: ReplicaStatuses) -> str | None:
     """Return the wait that `padsum recover` would end: for a commit, or for the hospitals to compare the log."""
     leader = find_leader_status(statuses)
-    return describe_problem(statuses) or (None if leader is None else leader.unverified_reason)
+    reasons = describe_problem(statuses), None if leader is None else leader.unverified_reason
+    return "; also ".join(filter(None, reasons)) or None
 
 
 def select_summary(summaries: Collection[requests.LogSummary]) -> requests.LogSummary:

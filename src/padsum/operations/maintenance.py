@@ -112,16 +112,18 @@ async def restart_coordinators(
 ) -> None:
     """Restart one coordinator at a time, once all are healthy, which may take `timeout_s`."""
     remaining_ids = set(client.coordinators)
-    statuses = await _wait_until(client, partial(_find_unhealthy, client), timeout_s)
+    find_unhealthy = partial(_find_unhealthy, client, remaining_ids)
+    statuses = await _wait_until(client, find_unhealthy, timeout_s)
     while remaining_ids:
         replica_id = min(map(statuses.__getitem__, remaining_ids), key=_get_restart_order).coordinator_id
         if statuses[replica_id].leader_id == replica_id and describe_problem(statuses) is None:
             # A stopping leader waits only a minute for its rounds. If this fails, it tries again by itself.
             with contextlib.suppress(PadsumError):
                 await hand_over_leadership(client, None)
-            statuses = await _wait_until(client, partial(_find_unhealthy, client), REJOIN_TIMEOUT_S)
-        statuses = await _restart_coordinator(client, replica_id, statuses[replica_id].own_replica.incarnation)
+            statuses = await _wait_until(client, find_unhealthy, REJOIN_TIMEOUT_S)
         remaining_ids.remove(replica_id)
+        incarnation = statuses[replica_id].own_replica.incarnation
+        statuses = await _restart_coordinator(client, replica_id, incarnation, remaining_ids)
         report_progress(f"coordinator-{replica_id} has restarted and caught up")
 
 
@@ -130,11 +132,13 @@ def _get_restart_order(status: ReplicationStatus) -> tuple[bool, bool, int]:
     return not status.own_replica.undialable_ids, status.leader_id == status.coordinator_id, status.coordinator_id
 
 
-async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnation: str) -> ReplicaStatuses:
+async def _restart_coordinator(
+    client: OperatorClient, replica_id: int, incarnation: str, remaining_ids: set[int]
+) -> ReplicaStatuses:
     def find_problem(statuses: ReplicaStatuses) -> str | None:
         if replica_id in statuses and statuses[replica_id].own_replica.incarnation == incarnation:
             return f"coordinator-{replica_id} has not restarted"
-        return _find_unhealthy(client, statuses)
+        return _find_unhealthy(client, remaining_ids, statuses)
 
     # The process may end before its reply leaves.
     with contextlib.suppress(RpcUnavailableError):
@@ -142,12 +146,16 @@ async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnat
     return await _wait_until(client, find_problem, REJOIN_TIMEOUT_S)
 
 
-def _find_unhealthy(client: OperatorClient, statuses: ReplicaStatuses) -> str | None:
+def _find_unhealthy(client: OperatorClient, remaining_ids: set[int], statuses: ReplicaStatuses) -> str | None:
     states = dict.fromkeys(client.coordinators, "unreachable")
     for replica_id, status in statuses.items():
         # Only these faults reduce a quorum. The others mean that a coordinator is slower than another.
         details = [fault.detail for fault in status.own_replica.faults if fault.cause in ("etcd", "lag")]
         states[replica_id] = "; ".join(details) or status.own_replica.state
+    # With an outdated address of the leader, the next one cannot rejoin etcd before its restart.
+    upcoming = min((statuses[key] for key in remaining_ids & statuses.keys()), key=_get_restart_order, default=None)
+    if upcoming is not None and upcoming.leader_id in upcoming.own_replica.undialable_ids:
+        del states[upcoming.coordinator_id]
     problems = [
         f"coordinator-{replica_id}: {state}"
         for replica_id, state in states.items()
