@@ -114,7 +114,7 @@ def compare_training(
             if cluster:
                 weights = train_on_cluster(job, paths, Path(directory, "federation"))
             else:
-                weights = api.simulate_job(job, paths, dropout_count=hospitals // 8, seed=seed).weights
+                weights = api.simulate_job(job, paths, dropout_count=hospitals // 8, seed=seed).model
         train_sets, test = [site.train for site in sites], pool_examples([site.test for site in sites])
         auc = measure_auc(BuiltinHead(job).compute_logits(weights.parameters, test.features), test)
         alone_aucs, (central_auc,) = (

@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from padsum.learning.whitening import Whitening, compute_row_norms, normalize_rows
 
-# Of the noise's squared norm. A measured signal below it is mostly the error of that measurement.
-_MIN_SIGNAL_SHARE: Final = 0.05
+# The signal's squared norm is taken this many standard errors below its estimate, or noise would dilute a warm start.
+_SIGNAL_MARGIN: Final = 2
+_MIN_SIGNAL_SHARE: Final = 0.001  # Of the noise's squared norm.
 
 
 def solve_weights(
@@ -28,6 +29,7 @@ def solve_weights(
     if label_count > 1:
         # Each label is contrasted with the other classes, so only "no finding" shows what all findings share.
         contrasts -= contrast_sums[-1] / math.sqrt(label_count)
+        deviation *= math.sqrt(1 + 1 / label_count)
     # In units of the noise. The lower limit on that keeps every later value within the range of float32.
     contrasts /= max(deviation, float(np.abs(contrasts).max()) * 1e-6, 1e-30)
     variances, gains = whitening.damped_variances, whitening.gains
@@ -40,7 +42,8 @@ def solve_weights(
 
     # The prior variance of a class difference along a direction is the power 1.5 of the features' variance there.
     prior = gains * gains * variances * np.sqrt(variances)
-    signal_shares = np.maximum(_sum_rows(contrasts * contrasts) / feature_count - 1, _MIN_SIGNAL_SHARE)
+    noise_level = 1 + _SIGNAL_MARGIN * math.sqrt(2 / feature_count)
+    signal_shares = np.maximum(_sum_rows(contrasts * contrasts) / feature_count - noise_level, _MIN_SIGNAL_SHARE)
     signal_variances = signal_shares * (prior / whitening.average_spectrum(prior))
     filtered = whitening.scale_rows(contrasts, signal_variances / (signal_variances + 1) / (gains * variances))
     weights = normalize_rows((initial_factors * initial_directions + filtered).astype(np.float32))

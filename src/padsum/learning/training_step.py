@@ -34,7 +34,7 @@ _INITIAL_NAME: Final = "initial_weights"
 # A gradient step changes a logit by this many deviations over the square root of `rounds`, so that the noise which a
 # job collects is independent of its length, its number of patients and its privacy settings.
 _HEAD_STEP_LENGTH: Final = 2.7
-_MODULE_STEP_LENGTH: Final = 1.5
+_MODULE_STEP_LENGTH: Final = 1.0
 
 
 def get_state_lengths(job: JobSpec) -> dict[str, int]:

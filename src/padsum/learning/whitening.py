@@ -18,7 +18,7 @@ from padsum.learning.trainer import FloatArray
 _VARIANCE_OFFSET: Final = 0.3
 # With this many pairs of patients per feature, the covariance has equal weight with the identity. Fewer patients
 # cannot resolve a class difference along the weak directions.
-_HALF_WEIGHT_PAIR_RATIO: Final = 4.0
+_HALF_WEIGHT_PAIR_RATIO: Final = 6.0
 _ORTHONORMAL_TOLERANCE: Final = 0.02
 
 

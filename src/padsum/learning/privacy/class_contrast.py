@@ -15,7 +15,7 @@ from padsum.learning.head import iterate_batches
 from padsum.learning.trainer import Examples, FloatArray
 from padsum.learning.whitening import Whitening
 
-MAX_CLASS_WEIGHT: Final = 32.0
+MAX_CLASS_WEIGHT: Final = 28.0
 _FULL_FACTOR_SLOPE: Final = 0.4  # That of tanh at about one deviation of the logits.
 # With one label, a hospital with almost one class has no contrast, and sends its signed mean input instead. That term
 # fades out at P N / (P + N) = _ONE_CLASS_PAIR_COUNT, and the contrast gets the rest of the sensitivity.

@@ -17,11 +17,11 @@ from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
-# The norm of one class contrast: the least, and the most with one label and with several. The more directions the
+# The norm of one class contrast: the least, and the most with one label and with very many. The more directions the
 # whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
 # hold under a forged statistic (journal/decisions/whitened-head.md).
-_MIN_CONTRAST_NORM: Final = 0.9
-_MAX_CONTRAST_NORMS: Final = (1.2, 1.5)
+_MIN_CONTRAST_NORM: Final = 0.75
+_MAX_CONTRAST_NORMS: Final = (1.15, 1.7)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
@@ -38,8 +38,9 @@ _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # that hides a case mix from a model that recognizes the hospital's images (journal/bugs/roster-weight.md).
 FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
-# Lower factors leave small sites without a defined evaluation or a calibration, or widen the AUC interval.
-_STATISTIC_SHARE_FACTORS: Final = {"evaluation": 2.25, "calibration": 1.1, "test": 1.25}
+# The shares of _MAX_BALANCED_WEIGHTS from 40 hospitals on, with one label and with very many. Lower ones leave small
+# sites without a defined evaluation or a calibration, or widen the AUC interval.
+_MIN_STATISTIC_SHARES: Final = {"evaluation": (0.47, 0.18), "calibration": (0.2, 0.4), "test": (0.375, 0.45)}
 _TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
 _MIN_TRAINING_SHARE_EXPONENT: Final = 1.3  # Gives a least weight of 0.51 with one label, and 0.22 with 14.
 
@@ -76,11 +77,14 @@ def compute_training_weight(job: JobSpec, hospital_count: int) -> float:
 
 def get_max_label_weight(job: JobSpec, kind: RoundKind, hospital_count: int) -> float:
     """Return a hospital's largest weight per label in an evaluation, calibration or test round."""
-    if job.hospital_level != "label" or kind not in _STATISTIC_SHARE_FACTORS:
+    if job.hospital_level != "label" or kind not in _MIN_STATISTIC_SHARES:
         return get_max_norm(job, kind)
-    # With several labels each has more noise, which hides as much at a higher weight.
-    share = _get_roster_share(hospital_count) * _get_label_factor(job) * _STATISTIC_SHARE_FACTORS[kind]
-    return get_max_norm(job, kind) * min(share, 1)
+    reduction = (1 - _get_roster_share(hospital_count)) / (1 - _MIN_ROSTER_SHARE)
+    return get_max_norm(job, kind) * (1 - reduction * (1 - _interpolate_by_labels(job, *_MIN_STATISTIC_SHARES[kind])))
+
+
+def _interpolate_by_labels(job: JobSpec, single_label_value: float, limit_value: float) -> float:
+    return limit_value + (single_label_value - limit_value) / math.sqrt(len(job.labels))
 
 
 def _get_roster_share(hospital_count: int) -> float:
@@ -104,7 +108,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     if kind in _MAX_BALANCED_WEIGHTS:
         return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
     if job.balances_classes:
-        return compute_contrast_norm(job, job.feature_count) * math.sqrt(BuiltinHead(job).value_shape[0])
+        column_norm = max(compute_contrast_norm(job, job.feature_count, influence) for influence in (0, 1))
+        return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
 
 
@@ -124,8 +129,8 @@ def compute_contrast_norm(job: JobSpec, effective_rank: float, influence: float 
     if job.hospital_level == "vector":
         return 1 / math.sqrt(BuiltinHead(job).value_shape[0])
     norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), _MIN_CONTRAST_NORM)
-    max_norm = (1 - influence) * _MAX_CONTRAST_NORMS[len(job.labels) > 1] + influence * _get_steered_norm(job)
-    return min(norm, max_norm) * math.sqrt(_get_variance_factor(job))
+    norm = min(norm, _interpolate_by_labels(job, *_MAX_CONTRAST_NORMS))
+    return ((1 - influence) * norm + influence * _get_steered_norm(job)) * math.sqrt(_get_variance_factor(job))
 
 
 def _get_steered_norm(job: JobSpec) -> float:
