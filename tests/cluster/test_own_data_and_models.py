@@ -94,7 +94,7 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     assert len(status.job.evaluations[-1].labels) == 14
     # The daemons' noise has no seed, and moves the large train split's AUC half as much as the test split's.
     assert np.mean(read_test_aucs(model_path, data, column="train_auc")) > 0.715
-    assert np.mean(read_test_aucs(model_path, data)) > 0.64
+    assert np.mean(read_test_aucs(model_path, data)) > 0.69
     assert simulate_test_auc(status.job.job, dataset) > 0.72
     output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
     assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]
@@ -103,6 +103,22 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     expected = np.array([row[1:] for row in csv.reader(output.splitlines()[1:])], float)
     np.testing.assert_allclose(probabilities, expected, atol=1e-4)
     assert safetensors.numpy.load_file(model_path)["center"].shape == (dataset.feature_count,)
+
+
+def test_warm_start_is_evaluated_first_and_an_unused_setting_is_named(tmp_path):
+    data, warnings = tmp_path / "dataset", []
+    with start_idle_cluster(tmp_path, {}) as cluster:
+        api.start_job(cluster.directory, api.build_job(data, rounds=4, parameter_count=1000))
+        api.wait_for_job(cluster.directory)
+        initial = api.export_model(cluster.directory, tmp_path / "model")
+        job = api.build_job(data, rounds=4, parameter_count=1000, learning_rate=3)
+        api.start_job(cluster.directory, job, tmp_path / "model", warnings.append)
+        first_evaluation = api.wait_for_job(cluster.directory).evaluations[0]
+        evaluated = api.fetch_model(cluster.directory, round_id=first_evaluation.round_id)
+    assert any("ignores learning_rate=3" in warning for warning in warnings)
+    assert first_evaluation.round_count == 1
+    assert first_evaluation.mean_auc > 0.7
+    np.testing.assert_array_equal(evaluated.parameters, initial.parameters)
 
 
 def test_pytorch_trainer_learns(tmp_path):

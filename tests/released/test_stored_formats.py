@@ -20,9 +20,11 @@ from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
 from padsum.keys.seen_ids import SeenKeyIds
-from padsum.learning.model import load_model
+from padsum.learning.head import BuiltinHead
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
-from padsum.learning.weights import load_weights
+from padsum.learning.weights import get_weights, load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
 from tests.released.recording import (
     FIRST_COMMIT,
@@ -34,6 +36,7 @@ from tests.released.recording import (
     get_archive_path,
 )
 from tests.support.cluster import run_padsum
+from tests.support.learning import advance_to
 
 
 @pytest.fixture(params=RELEASED_COMMITS)
@@ -93,6 +96,15 @@ def test_model_gives_the_same_predictions(release_directory, monkeypatch):
     result = run_padsum("predict", "expected/model.safetensors", "sample-images", "--workers", 1)
     expected_probabilities = read_probabilities((release_directory / "expected/predictions.csv").read_text())
     assert read_probabilities(result.stdout) == pytest.approx(expected_probabilities, abs=1e-3)
+
+
+def test_model_continues_as_a_new_job_and_stays_its_best_without_evidence(release_directory):
+    weights = load_weights(release_directory / "expected/model.safetensors")
+    job = JobSpec(rounds=20, labels=weights.job.labels, parameter_count=weights.job.parameter_count)
+    model = load_model(advance_to(create_model(job, weights.parameters), "test").serialize())
+    np.testing.assert_array_equal(get_weights(model, best=True).parameters, weights.parameters)
+    initial, latest = (BuiltinHead(job).compute_linear_weights(item.parameters)[0, :-1] for item in (weights, model))
+    assert np.corrcoef(initial, latest)[0, 1] > 0.999
 
 
 def test_dataset_keeps_every_image(release_directory, commit):

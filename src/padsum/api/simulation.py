@@ -21,7 +21,7 @@ from padsum.api.reports import compute_local_metrics
 from padsum.datasets.dataset import Dataset, Examples, load_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, PadsumError, check_range
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, describe_unused_settings
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import InvalidValuesError, IsolatedTrainer
 from padsum.learning.plugins.loading import get_module_name, load_trainer
@@ -88,6 +88,8 @@ def simulate_job(
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):
         raise ConfigError(f"hospital_count={hospital_count} is below min_participants={min_participants}")
     check_range("dropout_count", dropout_count, 0, hospital_count - min_participants)
+    if warning := describe_unused_settings(job):
+        logger.warning("%s", warning)
     with ExitStack() as stack:
         parameters, plugins = None, []
         if job.has_plugin:

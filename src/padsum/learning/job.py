@@ -108,7 +108,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # With privacy, the time that an opaque plug-in has for each round. Every hospital reports readiness after it.
     training_s: float | None = None
     tensor_roles: TensorRoles = TensorRoles()
-    # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
+    # The built-in head repeats its linear weights to the nearest width; a wider one is no more accurate
+    # (journal/decisions/whitened-head.md). A plug-in's initial parameters override it.
     parameter_count: int = 150_000
 
     # The others measured no better on clipped gradients, and momentum tolerates the large rates of short jobs. Choose
@@ -282,6 +283,19 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
 def set_default_label_policy(job: JobSpec) -> JobSpec:
     """Return `job` as a federation starts it. Without a policy, hospitals would accept labels of any meaning."""
     return msgspec.structs.replace(job, label_policy=job.label_policy or LabelPolicy()) if job.has_data else job
+
+
+def describe_unused_settings(job: JobSpec) -> str:
+    """Return a warning about the settings of `job` that have no effect, or "" if there are none."""
+    names = [
+        name for name in ("optimizer", "learning_rate", "clip_norm") if getattr(job, name) != getattr(JobSpec(), name)
+    ]
+    if not names or not job.balances_classes:
+        return ""
+    return (
+        f"The job ignores {', '.join(f'{name}={getattr(job, name)!r}' for name in names)}: with "
+        f"privacy.hospital_level={job.hospital_level!r}, the built-in head takes no gradient steps."
+    )
 
 
 def find_whitened_tensor(tensors: tuple[TensorLayout, ...]) -> TensorLayout | None:

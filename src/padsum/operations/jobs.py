@@ -14,7 +14,13 @@ from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
 from padsum.learning.bounded_statistics import get_split_weight
-from padsum.learning.job import JobSpec, TensorRoles, remove_fingerprint, set_default_label_policy
+from padsum.learning.job import (
+    JobSpec,
+    TensorRoles,
+    describe_unused_settings,
+    remove_fingerprint,
+    set_default_label_policy,
+)
 from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
 from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
@@ -40,6 +46,8 @@ async def start_job(
     """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
     signer = client.config.load_signer()
     job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
+    if warning := describe_unused_settings(job):
+        report_warning(warning)
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
@@ -73,6 +81,8 @@ async def update_job(
     """
     signer, progress = client.config.load_signer(), await client.get_progress()
     job = build_job(job_path, assignments, base_job=progress.job)
+    if warning := describe_unused_settings(job):
+        report_warning(warning)
     if progress.round_count < job.rounds < (min_rounds := get_min_rounds(progress, job)):
         report_warning(f"The job gets rounds={min_rounds}, so that it ends with an evaluation, calibration and test.")
         job = replace(job, rounds=min_rounds)
