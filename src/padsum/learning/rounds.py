@@ -121,9 +121,8 @@ def _apply_vote(
     counts = summary.round_id, progress.round_count, summary.participant_count
     latest = Evaluation(*counts, progress.clipped_fraction, labels, margin, error, is_vote_only=True)
     progress = replace(progress, evaluations=(*progress.evaluations, latest)[-MAX_STORED_EVALUATIONS:])
-    if base.best_evaluation is not None and margin < (
-        error if base.final_evaluation or base.is_initial_best else -error
-    ):
+    is_preferred = margin > error if base.final_evaluation or base.is_initial_best else margin >= -error
+    if base.best_evaluation is not None and not is_preferred:
         return progress, {}
     return _set_latest_best(progress, arrays, latest)
 

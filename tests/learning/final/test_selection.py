@@ -12,7 +12,7 @@ from padsum.learning.report.participation import Participation
 from padsum.learning.simulation import create_contributors, simulate_rounds
 from padsum.learning.weights import get_tested_weights, get_weights
 from padsum.protocol.model import RoundSummary
-from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job
+from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job, simulate_job
 
 
 class DriftingTrainer:
@@ -37,6 +37,13 @@ def train_model(drift, **fields):
         create_model(job, np.zeros(1, np.float32)), contributors, simulation.Participation(2)
     )
     return load_model(last_round.model.serialize())
+
+
+def train_calibrated_model(**fields):
+    """With privacy, an opaque plug-in gets no calibration, so this trains the built-in head."""
+    job = build_job(rounds=22, **fields)
+    dataset = dataclasses.replace(build_dataset(30_000), label_names=job.labels)
+    return load_model(simulate_job(job, dataset, 60)[-1].model.serialize())
 
 
 @pytest.mark.parametrize(("drift", "expected_round_count"), [(0.003, 10), (-0.003, 20)])
@@ -117,7 +124,7 @@ def test_final_rounds_describe_the_best_version_and_only_that_is_calibrated():
 
 
 def test_extended_job_keeps_its_calibration_only_for_the_calibrated_version():
-    model = train_model(-0.003)
+    model = train_calibrated_model()
     model = model.update_job(replace(model.job, rounds=30))
     assert get_weights(model).calibration
     assert not get_weights(advance_model(model)).calibration
@@ -131,7 +138,7 @@ def test_extended_job_keeps_its_calibration_only_for_the_calibrated_version():
 
 def test_names_stay_text_in_the_page():
     name = "<script>alert(1)</script>"
-    model = train_model(0, name=name, labels=(name,))
+    model = train_calibrated_model(name=name, labels=(name,))
     participation = Participation(model.progress)
     participation.names[0] = name
     participation.add_round(22, [1])
