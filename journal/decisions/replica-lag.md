@@ -22,7 +22,7 @@ A follower copied only when the leader's request arrived, and only the leader's 
 | The report carries the last commit with its ballot | **Chosen.** The follower builds the request that the leader would have sent, so for safety it is a delayed message, which the exhaustive search already covers |
 
 The follower first waits one failure timeout without progress, so that a transfer in flight is seldom doubled. With real processes, a half-finished move
-and a round every 0.4 s, the moved follower stayed 10 to 13 entries behind, and held 79 of 80 blobs. It acknowledges too late to count for a commit,
+and a round every 0.4 s, the moved follower stayed at most 13 entries and 6 blobs behind in ten samples. It acknowledges too late to count for a commit,
 so the status also names a replica that its peers hear but cannot dial.
 
 ## Measuring the lag
@@ -36,5 +36,11 @@ so the status also names a replica that its peers hear but cannot dial.
 
 The limit is two failure timeouts, since a follower fetches after one. It so grows with the load and the size of the blobs.
 The lag is a fault like the others, so the verdict, the metrics and the rolling restart all see it. It starts no handover.
+
+## A rolling restart after a move
+
+`padsum restart` could not finish that move. While the other follower restarted, the leader could dial no majority, so the moved coordinator took over. The former
+leader then lost its etcd member, could not dial the new leader to rejoin, and the restart waited for its health. Restarting those with outdated addresses first
+did not help by itself. The next one is now also exempt from the health check if it cannot dial the leader, and the restart ends healthy.
 
 Not done: coordinators still take their peers' addresses from `node.toml`, and not from the roster.

@@ -14,7 +14,7 @@ from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
 from tests.simulation.old_disks import OldDisks
-from tests.simulation.test_old_disks import damage_unconfirmed_aggregate, recover_twice
+from tests.simulation.test_old_disks import damage_unconfirmed_aggregate, recover_twice, return_intact_disk
 from tests.simulation.test_sequences import create_simulations
 from tests.support.planting import plant_wrappers, return_constant
 
@@ -199,11 +199,10 @@ def test_simulation_catches_planted_bug(monkeypatch, name):
     pytest.fail(f"no seed violates {bug.promise}; other violations: {violations[:5]}")
 
 
-def test_random_old_disks_expose_a_joiner_that_drops_its_work(monkeypatch):
+def test_returning_intact_disk_exposes_a_joiner_that_drops_its_work(monkeypatch):
     plant_wrappers(monkeypatch, REPLICA_BUGS["joiner_drops_its_work"])
     with pytest.raises(ViolationError, match="a replica drops the committed"):
-        for seed in range(MAX_SEED_COUNT):
-            OldDisks(Simulation(seed)).run(OldDisks.run_random_episodes)
+        OldDisks(create_simulations("striped", 1)[0]).run(return_intact_disk)
 
 
 def test_repeated_recovery_exposes_an_order_by_the_age_of_the_log(monkeypatch):
