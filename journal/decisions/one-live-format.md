@@ -42,4 +42,7 @@ before an upgrade. The first start converts the old files and deletes them.
   format's number, and is written in the same transaction.
 - The extra name that an operator's removal revokes looked like downgrade code, and stays. Without it, an offline removal by an old copy
   of the authority misses a key that 0.3.0 has replaced, which is stored data.
-- Rosters are still signed over their encoding by the current struct, with `UNSET` for later fields.
+- Rosters came last. Format 3 signs stored bytes, with one signature instead of two, and refuses unknown fields. Only the offline authority
+  could sign an old roster again, so `legacy/roster.py` wraps it in the new envelope at each of its three sources: `roster.json`, a log entry
+  and a segment header. Its frozen structs then verify it. An optional old field in the live struct would have saved those three calls, but kept two
+  shapes in every message. The cost is that `roster.json` is no longer readable as text.
