@@ -13,7 +13,7 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.long_log import create_centered_model, iterate_bodies
+from benchmarks.long_log import create_finished_model, iterate_bodies
 from padsum.bench.harness import Harness
 from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_local_run
@@ -25,7 +25,7 @@ from padsum.errors import PadsumError
 from padsum.launcher.cluster import list_daemon_names
 from padsum.launcher.daemon import raise_open_file_limit
 from padsum.operations.client import OperatorClient
-from padsum.protocol.log import Entry, JobChanged, RoundSaved
+from padsum.protocol.log import ENTRY_FORMAT_VERSION, Entry, JobChanged, RoundSaved
 from padsum.protocol.signing import compute_digest
 from padsum.replication.records import Ballot, LogRecord
 
@@ -35,7 +35,7 @@ BATCH_RECORD_COUNT = 3000
 
 
 async def write_log(directory, config, round_count, aggregate_bytes):
-    old_model, model = create_centered_model(round_count), create_configured_model(config, config.job)
+    old_model, model = create_finished_model(round_count), create_configured_model(config, config.job)
     blobs = {item.digest: item.serialize() for item in (old_model, model)}
     bodies = [*iterate_bodies(old_model, range(1, round_count + 1)), JobChanged("running", model.digest, True)]
     records = []
@@ -46,7 +46,7 @@ async def write_log(directory, config, round_count, aggregate_bytes):
                 aggregate = os.urandom(aggregate_bytes)
                 body = replace(body, aggregate_digest=compute_digest(aggregate))
                 blobs[body.aggregate_digest] = aggregate
-            entry = Entry(index, entry_hash, 1, 0, time.time(), body, bytes(64))
+            entry = Entry(index, entry_hash, 1, 0, time.time(), body, bytes(64), ENTRY_FORMAT_VERSION)
             records.append(LogRecord(entry, Ballot(1, 1, index), index - 1))
             entry_hash = entry.entry_hash
             if len(records) == BATCH_RECORD_COUNT or index == len(bodies):

@@ -6,20 +6,19 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
+from msgspec.structs import replace
 
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.round_log import RoundStore
 from padsum.dashboard.history import build_history
 from padsum.learning.job import JobSpec
-from padsum.learning.model import create_model
+from padsum.learning.model import GlobalModel, create_model
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
 from padsum.protocol.log import ENTRY_FORMAT_VERSION, Entry, JobChanged, RoundClosed, RoundSaved, RoundsReserved
-from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.replication.records import Ballot, LogRecord
 
@@ -27,20 +26,32 @@ HOSPITAL_IDS = tuple(range(40))
 DIGEST = bytes(32)
 
 
-def create_centered_model(round_count):
-    """The log has no aggregates, so the model must be past its centering round."""
-    model = create_model(JobSpec(rounds=round_count + 1))
-    return model.apply_aggregate(np.zeros(model.task.length, int), RoundSummary(0, len(HOSPITAL_IDS), 1))
+def create_finished_model(round_count):
+    """The log has no aggregates to replay, so one model stands for each job's first and last version."""
+    model = create_model(JobSpec(rounds=round_count))
+    progress = replace(model.progress, round_count=round_count, spent_costs={"train": model.progress.budget})
+    return GlobalModel(progress, model._arrays)
 
 
 def iterate_bodies(model, round_ids):
     layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
     yield JobChanged("running", model.digest, True)
     yield RoundsReserved(round_ids[0], len(round_ids))
-    for round_id in round_ids:
+    for round_count, round_id in enumerate(round_ids, 1):
         plan = RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, DIGEST, 25.0)
         yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST, plan)
-        yield RoundSaved(round_id, HOSPITAL_IDS, 1, DIGEST, DIGEST, False, encoding=b"")
+        cost = model.progress.budget * round_count / len(round_ids)
+        yield RoundSaved(
+            round_id,
+            HOSPITAL_IDS,
+            1,
+            DIGEST,
+            DIGEST,
+            False,
+            encoding=b"",
+            job_round_count=round_count,
+            job_spent_cost=cost,
+        )
     yield JobChanged("stopped", model.digest, False)
 
 
@@ -48,7 +59,7 @@ async def write_backup(directory, round_count, job_count):
     job_round_count = round_count // job_count
     async with RoundStore(directory) as store:
         for first_round_id in range(1, round_count, job_round_count):
-            model, records = create_centered_model(job_round_count), []
+            model, records = create_finished_model(job_round_count), []
             index, entry_hash = store.head_state.index, store.head_state.head_hash
             for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
                 entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64), ENTRY_FORMAT_VERSION)

@@ -56,6 +56,8 @@ def create_leader(config, hospital_count, hub_count):
     return leader
 
 
+# A large roster's status would otherwise come from the cache.
+@mock.patch("padsum.coordinator.monitoring.builder.REUSE_FACTOR", 0)
 def run_benchmark(directory, hospital_count, hub_count):
     table = {"hospital_count": hospital_count, "key": {"hub_count": hub_count}, "rounds": {"interval_s": 0}}
     with LocalCluster(directory) as cluster:
