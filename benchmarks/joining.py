@@ -37,7 +37,9 @@ TEST_PATIENT_COUNT = 750
 PENALTIES = (0.3, 3, 30, 300)  # In units of the features' total variance.
 
 
-def draw_sites(hospital_count: int, patient_count: int, label_count: int, seed: int) -> list[Dataset]:
+def draw_sites(
+    hospital_count: int, patient_count: int, label_count: int, seed: int, test_count: int = TEST_PATIENT_COUNT
+) -> list[Dataset]:
     """Sizes are lognormal(0.8) with a mean of `patient_count`, and odds lognormal(0.5). Each scanner has an offset."""
     prevalences = PREVALENCES[:label_count] if label_count > 1 else np.array([SINGLE_PREVALENCE])
     cohort = create_cohort(prevalences, np.full(len(prevalences), SEPARATION), FEATURE_COUNT, seed)
@@ -47,7 +49,7 @@ def draw_sites(hospital_count: int, patient_count: int, label_count: int, seed: 
         odds = prevalences / (1 - prevalences) * generator.lognormal(-0.125, 0.5, len(prevalences))
         offset = cohort.offset + 0.2 * cohort.deviations * generator.standard_normal(FEATURE_COUNT, np.float32)
         site_cohort = replace(cohort, prevalences=odds / (1 + odds), offset=offset)
-        splits = (site_cohort.draw_examples(count, generator) for count in (size, size // 8, TEST_PATIENT_COUNT))
+        splits = (site_cohort.draw_examples(count, generator) for count in (size, size // 8, test_count))
         train, validation, test = (replace(item, features=standardize_rows(item.features)) for item in splits)
         names = tuple(f"label{index}" for index in range(len(prevalences)))
         sites.append(assume_one_image_per_patient(Dataset("cohort", names, train, validation, test)))
