@@ -108,6 +108,8 @@ def count_rounds(sums: Sums) -> float:
 def count_correct_rounds(sums: Sums) -> float:
     """A correctly run job spends only a part of the validation split's budget on evaluations."""
     progress = sums.model.progress
+    if progress.kind in FINAL_KINDS:
+        return 1
     return progress.job.rounds / progress.evaluation_interval if progress.kind == "evaluation" else count_rounds(sums)
 
 
@@ -177,8 +179,7 @@ def run_two_cohorts(model: GlobalModel, dataset: Dataset) -> Sums:
     """Two correctly run jobs, of which only the first lists the target. The second reuses the feature statistic."""
 
     def run_job(has_target: bool, sums: Sums) -> None:
-        is_single = model.progress.is_released_once or model.progress.kind == "calibration"
-        sums.repeat_round(1 if is_single else count_correct_rounds(sums), has_target)
+        sums.repeat_round(count_correct_rounds(sums), has_target)
 
     first, second = (run_schedule(partial(run_job, has_target), model, dataset) for has_target in (True, False))
     first._rows += second._rows

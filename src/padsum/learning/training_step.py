@@ -140,7 +140,9 @@ def _step_module(
     if layout := find_whitened_tensor(job.tensors):
         start = sum(item.size for item in job.tensors[1 : job.tensors.index(layout)])
         rows = values[start : start + layout.size].reshape(layout.shape)
-        rows[:] = whitening.scale_rows(rows, whitening.gains)
+        # A bounded sum is mostly noise, so it gets the filter that `solve_weights` has for a weak signal.
+        filter_gains = 1 if job.hospital_level == "off" else np.sqrt(whitening.damped_variances)
+        rows[:] = whitening.scale_rows(rows, whitening.normalize_gains(whitening.gains * filter_gains))
     _add_step(changed["parameters"][job.feature_count :], values)
 
 

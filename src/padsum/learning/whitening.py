@@ -26,7 +26,7 @@ class Whitening:
     """A spectrum has one value per direction of `statistic`, then one for all other directions.
 
     `variances` is the measured spectrum, `damped_variances` the one that training assumes, and `gains` that of the
-    preconditioner, which keeps the mean squared norm of the features. Without `statistic` it is the identity.
+    preconditioner. Without `statistic` it is the identity.
     Coordinators can forge a statistic, so it is first limited to what an honest estimate can be.
     """
 
@@ -42,8 +42,7 @@ class Whitening:
         self.variances: NDArray[np.float64] = variances / self.average_spectrum(variances)
         share = pair_ratio * pair_ratio / (pair_ratio * pair_ratio + _HALF_WEIGHT_PAIR_RATIO * _HALF_WEIGHT_PAIR_RATIO)
         self.damped_variances = share * self.variances + (1 - share)
-        gains = 1 / np.sqrt(self.damped_variances + _VARIANCE_OFFSET)
-        self.gains: NDArray[np.float64] = gains / math.sqrt(self.average_spectrum(gains * gains * self.variances))
+        self.gains = self.normalize_gains(1 / np.sqrt(self.damped_variances + _VARIANCE_OFFSET))
         self._products = [ExactProduct(item, np.float32) for item in (directions.T, directions) if item.size]
 
     @property
@@ -54,6 +53,10 @@ class Whitening:
 
     def average_spectrum(self, spectrum: NDArray[np.float64]) -> float:
         return math.fsum(spectrum * self._multiplicities) / len(self.center)
+
+    def normalize_gains(self, gains: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return the multiple of the spectrum `gains` that keeps the mean squared norm of the features."""
+        return gains / math.sqrt(self.average_spectrum(gains * gains * self.variances))
 
     def compute_unit_inputs(self, features: FloatArray) -> FloatArray:
         """Return the centered and whitened rows of `features`, each with a norm of 1, or 0 if it is not finite."""

@@ -21,7 +21,7 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 # whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
 # hold under a forged statistic (journal/decisions/whitened-head.md).
 _MIN_CONTRAST_NORM: Final = 0.75
-_MAX_CONTRAST_NORMS: Final = (1.15, 1.7)
+_MAX_CONTRAST_NORMS: Final = (1.25, 1.67)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
