@@ -95,3 +95,17 @@ def test_later_jobs_reuse_the_statistic_after_a_prune_and_a_failover(cluster):
     start_job(cluster, 2)
     assert wait_for_job(cluster).job.statistic == origin
     assert list_contributor_ids(cluster) == [0, *range(3, 14)]
+
+
+def test_the_statistic_survives_a_restore_of_all_coordinators(cluster, tmp_path):
+    run_padsum("backup", cluster.directory, tmp_path / "backup")
+    names = [f"coordinator-{key}" for key in range(3)]
+    for name in names:
+        cluster.nodes[name].kill()
+    for name in names:
+        shutil.rmtree(cluster.directory / name / "data")
+        run_padsum("restore", cluster.directory / name, tmp_path / "backup")
+    cluster.start()
+    wait_for_job(cluster)
+    start_job(cluster, 2)
+    assert wait_for_job(cluster).job.statistic == cluster.first_progress.statistic
