@@ -24,6 +24,17 @@ With two jobs, round 10 of one may arrive, draw and end after round 11 of the ot
 
 Old entries skip the check against the reservation. Their release has made it, and 0.1.0 could abandon an opened round after a recovery had skipped its ID.
 
+## Cost
+
+`reference` for 60 s, alternately, on a 32-core machine that other work kept at a load of about 30. The new code includes [fixed uploads](fixed-uploads.md) and the log's privacy costs.
+
+| | Updates per hour | CPU per update, all processes |
+|---|---|---|
+| 0.4.0 | 148,620; 141,780; 149,400 | 75, 65 and 63 ms |
+| With state per job | 155,461; 157,020; 146,460 | 70, 63 and 68 ms |
+
+The difference is within the noise. The split added code: `Leader` fell from 477 to 330 lines, but `JobCoordinator` has 345.
+
 ## What still assumes one job
 
 - `LogState.job`, `Leader.job` and `Hospital.job` mark every place that needs routing. Session messages and plans name no job; log entries do.

@@ -8,8 +8,8 @@ from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.events import MessageRefused
 from padsum.masking.policy import Policy
 from padsum.protocol.hospital.effects import Compute
-from padsum.protocol.log import LogRecovered, RoundSaved
-from tests.protocol.scripting import Script
+from padsum.protocol.log import JobChanged, LogRecovered, RoundSaved
+from tests.protocol.scripting import Script, TrainingModel
 
 
 class SlowScript(Script):
@@ -106,3 +106,17 @@ def test_forced_recovery_makes_no_hospital_count_as_left_out():
     assert {item.missed_round_count for item in describe_hospitals(script.leader, script.now)} == {0}
     script.run_until(lambda: script.state.saved_round_count == 3)
     assert [script.state.job.count_missed_rounds(key) for key in (0, 1)] == [1, 0]
+
+
+def test_new_job_does_not_wait_for_the_interval_of_its_predecessor():
+    class NextModel(TrainingModel):
+        job_id = "b2"
+
+    script = Script(interval_s=100.0)
+    script.run_until(lambda: script.state.saved_round_count)
+    for hospital in script.hospitals:
+        hospital._load_model = lambda _: NextModel()
+    script._append_entry(JobChanged("running", NextModel().digest, True, NextModel.job_id))
+    script.leader.handle_change(script.state, NextModel(), script.now)
+    script.run_until(lambda: script.state.saved_round_count == 2, timeout_s=10)
+    assert script.entries[-1].body.job_id == NextModel.job_id
