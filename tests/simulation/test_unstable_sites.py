@@ -145,7 +145,7 @@ def test_site_leaves_a_route_that_stalls_at_its_uploads(monkeypatch):
         break_uploads(simulation, monkeypatch, lambda end: (end.process, end.peer.process) == processes, is_reset=False)
         wait(simulation, 10)
         round_id = state().last_round_id
-        run_until(simulation, lambda: state().last_included_round_ids[site.node_id] > round_id, 120)
+        run_until(simulation, lambda: state().job.get_included_round_id(site.node_id) > round_id, 120)
         monkeypatch.undo()
 
     simulations = (Simulation(seed, hospital_count=14, aggregator_node_count=0) for seed in itertools.count())
