@@ -81,7 +81,7 @@ async def peer(config, monkeypatch):
         run_hospital(
             config,
             connect=peer.connect,
-            contributor=mock.Mock(import_id="", former_hospital_ids=()),
+            contributor=mock.Mock(import_id="", former_hospital_ids=(), local_problems={}),
             environment=environment,
         )
     )
