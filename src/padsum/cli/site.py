@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import YesOption
+from padsum.cli.operator import JobOption
 
 SiteArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The hospital's own bundle.")]
 ProxyOption = Annotated[
@@ -19,7 +20,7 @@ NoProxyOption = Annotated[
 ApprovalOption = Annotated[bool | None, typer.Option(help="Whether each job waits for `padsum site approve`.")]
 StatisticOption = Annotated[bool, typer.Option("--statistic", help="Decide on the feature statistic, not the job.")]
 
-app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, and list what was sent.")
+app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, list what was sent, and adapt a model.")
 
 
 def read_site_text(bundle_directory: Path, as_json: bool) -> str:
@@ -184,3 +185,32 @@ def list_sent_data(
         print(msgspec.json.encode(row).decode() if as_json else ",".join(map(str, row.values())))
     if damaged_count:
         print(f"warning: {directory / SENT_LOG_FILE_NAME} has {damaged_count} unreadable lines", file=sys.stderr)
+
+
+@app.command("personalize")
+def personalize_model(
+    bundle_directory: SiteArgument,
+    output_path: Annotated[
+        Path | None, typer.Option("--output", "-o", metavar="FILE", help="Write the adapted model as safetensors.")
+    ] = None,
+    job_reference: JobOption = None,
+    overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace FILE if it exists.")] = False,
+) -> None:
+    """Adapt a job's model to this site's data, and compare it with the federated and a local one. Sends nothing."""
+    import asyncio
+
+    from padsum.api.calls import check_output_path
+    from padsum.config.nodes import load_hospital_config
+    from padsum.errors import ConfigError
+    from padsum.learning.weights import serialize_weights
+    from padsum.operations.personalization import format_test_aucs, personalize_job
+    from padsum.storage import write_durably
+
+    if output_path is not None and check_output_path(output_path, overwrite).suffix.lower() == ".onnx":
+        raise ConfigError(f"the adapted model is written as safetensors, but --output={output_path} ends in .onnx")
+    result, dataset = asyncio.run(personalize_job(load_hospital_config(bundle_directory), job_reference))
+    typer.echo(format_test_aucs(result, dataset))
+    if output_path is not None:
+        write_durably(output_path, serialize_weights(result.adapted))
+        typer.echo(f"Wrote the adapted model to {output_path}.")
+        typer.echo("note: It is not calibrated, and not differentially private: protect it like the data set.")

@@ -1,0 +1,42 @@
+"""At a hospital: adapts a stored model to the site's own data set. Nothing leaves the site."""
+
+from padsum.config.nodes import HospitalConfig
+from padsum.datasets.dataset import DataError, Dataset, load_dataset
+from padsum.errors import ConfigError
+from padsum.formatting import replace_control_characters
+from padsum.learning.admission import get_data_fields
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.head import BuiltinHead
+from padsum.learning.model import load_model
+from padsum.learning.personalization import Personalization, personalize_weights
+from padsum.learning.scoring import compute_mean_auc
+from padsum.learning.weights import get_tested_weights
+from padsum.operations.results import find_job_number
+from padsum.operations.site_results import SiteResults
+
+
+async def personalize_job(config: HospitalConfig, job_reference: str | None) -> tuple[Personalization, Dataset]:
+    if config.learning.data is None:
+        raise ConfigError(f"{config.name} has no data set: learning.data is not set")
+    source = SiteResults(config)
+    model = load_model((await source.get_model(job_number=await find_job_number(source, job_reference))).model)
+    dataset = load_dataset(config.learning.data)
+    for name, value in get_data_fields(model.job, dataset).items():
+        if getattr(model.job, name) != value:
+            raise DataError(f"job.{name}={getattr(model.job, name)!r} differs from this hospital's {value!r}")
+    return personalize_weights(get_tested_weights(model), dataset), dataset
+
+
+def format_test_aucs(result: Personalization, dataset: Dataset) -> str:
+    """Return a table of the three models' AUCs on the test split, which none of them was fitted on."""
+    test, head = dataset.test, BuiltinHead(result.federated.job)
+    models = result.federated, result.local, result.adapted
+    columns = [compute_exact_auc(head.compute_logits(item.parameters, test.features), test.labels) for item in models]
+    rows = [*zip(zip(*columns, strict=True), (test.labels == 1).sum(axis=0), dataset.label_names, strict=True)]
+    if len(rows) > 1:
+        rows.append((tuple(map(compute_mean_auc, columns)), "", "(mean)"))
+    lines = [f"AUC on the site's {len(test)} test images", "Federated      Local    Adapted  Positives  Label"]
+    for aucs, positive_count, label in rows:
+        cells = ["undefined" if auc is None else f"{auc:9.3f}" for auc in aucs]
+        lines.append("  ".join([*cells, f"{positive_count:9}", replace_control_characters(label)]))
+    return "\n".join(lines)
