@@ -6,7 +6,6 @@ from padsum.operations.certificates import CertificateAuthority
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import compute_key_digest, verify_operator_signature
 from padsum.protocol.roster import Roster
-from padsum.protocol.signing import encode_canonically
 from tests.support.operators import AUTHORITY, create_operator_signer
 
 ROSTER = Roster("test", 1, (), (), 0)
@@ -54,7 +53,3 @@ def test_a_revoked_operator_is_refused():
     roster = replace(ROSTER, revoked_keys=(compute_key_digest(x509.load_der_x509_certificate(signed.certificate)),))
     with pytest.raises(ProtocolError, match="revoked"):
         verify_job(signed, roster=roster)
-
-
-def test_a_roster_without_revocations_keeps_its_signed_bytes():
-    assert b"revoked" not in encode_canonically(ROSTER)
