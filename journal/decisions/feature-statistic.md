@@ -74,6 +74,15 @@ The whole matrix of 16,384 features has 134 million values. A fifth of the colum
 tried: the strong directions span all features. The round needs the worst-case field, since an overflow would be final. It first had the length of a training round,
 and so up to twice its key, which could have stalled a job on slow links. Half the length, with only the upper triangle, still holds 384 features whole.
 
+Whole simulated jobs of 8 rounds with one label. With ten patients per site, the moment's effect has either sign, and is within 1.6 standard errors:
+
+| Data; hospitals; train patients in all | Seeds; standard error | Center and moment | Center | Neither |
+|---|---|---|---|---|
+| Synthetic; 12; 120 | 100; 0.007 | 0.665 | 0.679 | 0.648 |
+| X-rays; 12; 120 | 100; 0.010 | 0.731 | 0.715 | 0.706 |
+| Synthetic; 40; 6,000 | 6; up to 0.010 | 0.844 | 0.793 | 0.780 |
+| X-rays; 40; all | 6; up to 0.005 | 0.929 | 0.930 | 0.928 |
+
 One diagonal value can be 100, where int8 with shared noise reaches 13. Repeats, as in evaluations, do not fit. A Hadamard transform spreads it, and a few zeros
 in each block expose garbage.
 
