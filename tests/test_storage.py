@@ -16,6 +16,13 @@ from padsum.storage import (
 )
 
 
+def test_checksummed_file_keeps_the_bytes_of_a_raw_value():
+    # msgspec gives a struct with 16 or more fields this long header, however many of them are unset.
+    value = {"body": msgspec.Raw(b"\xde\x00\x01\xa1a\x01")}
+    content = encode_with_checksum(value, msgspec.msgpack)
+    assert decode_with_checksum(content, dict[str, msgspec.Raw], msgspec.msgpack) == value
+
+
 def test_failed_write_keeps_the_old_content_and_no_temporary_file(tmp_path, monkeypatch):
     def fail_fsync(descriptor):
         raise OSError("the disk is full")

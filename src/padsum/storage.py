@@ -260,21 +260,27 @@ def compute_checksum(value: object, codec: ModuleType) -> int:
     return zlib.crc32(codec.encode(value))
 
 
+def _decode_members(data: bytes, codec: ModuleType) -> dict[str, object]:
+    """MessagePack values keep their bytes: a log entry's hash covers them, and a value has several encodings."""
+    return dict(codec.decode(data, type=dict[str, msgspec.Raw] if codec is msgspec.msgpack else dict))
+
+
 def encode_with_checksum(value: object, codec: ModuleType) -> bytes:
     """Encode a struct or dict with `codec`, msgspec.json or msgspec.msgpack, and prepend the CRC-32 as a member."""
-    members = codec.decode(codec.encode(value), type=dict)
+    members = _decode_members(codec.encode(value), codec)
     return bytes(codec.encode({CHECKSUM_KEY: compute_checksum(members, codec)} | members))
 
 
 def decode_with_checksum(data: bytes, value_type: type[ValueT], codec: ModuleType) -> ValueT:
     """Invert `encode_with_checksum`, or raise msgspec.DecodeError. Files of releases up to 0.3.0 have no checksum."""
     try:
-        members = codec.decode(data, type=dict)
+        members = _decode_members(data, codec)
+        has_checksum = CHECKSUM_KEY in members
+        checksum = codec.decode(codec.encode(members.pop(CHECKSUM_KEY, None)))
+        content = codec.encode(members)
+        if has_checksum and checksum != zlib.crc32(content):
+            raise msgspec.DecodeError(f"{CHECKSUM_KEY}={checksum!r} does not match the content")
+        value: ValueT = codec.decode(content, type=value_type)
     except UnicodeDecodeError as error:
         raise msgspec.DecodeError(str(error)) from error
-    has_checksum, checksum = CHECKSUM_KEY in members, members.pop(CHECKSUM_KEY, None)
-    content = codec.encode(members)
-    if has_checksum and checksum != zlib.crc32(content):
-        raise msgspec.DecodeError(f"{CHECKSUM_KEY}={checksum!r} does not match the content")
-    value: ValueT = codec.decode(content, type=value_type)
     return value
