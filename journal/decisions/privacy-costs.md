@@ -23,7 +23,7 @@ Commit 8a6d573 has the core; its parent has the rejected reconstruction.
 
 - **The log folds `PrivacyCosts`** (`protocol/costs.py`) from `RoundClosed.cost` and the list. A job is open, closed, or lost to a recovery.
 - **Each session starts with the site's part of that**, plus any upload that the leader holds and can still list. The ledger takes the maximum.
-- **The model keeps `spent_costs` for its schedule**, advanced by the job's count of closed rounds. Reports state it as that model's epsilon. No ledger reads it.
+- **The model holds a copy of its job's costs**, from each saved round and job change, for its schedule and for readers without the log. No ledger reads it.
 - **A site admits a job at its first computation**, so a refused or unapproved job reserves nothing. One write stores the admission and any close that made room for it.
 - **A forced recovery or an upgrade stops the job.** The work continues in a new job from the last model.
 - **All of a site's state is per job**: the account, the count of retries, and the record of its patients' splits.
@@ -37,6 +37,9 @@ Commit 8a6d573 has the core; its parent has the rejected reconstruction.
    that reconnects would have no weight for the last rounds. Dropped before it was built.
 2. *A cost per participant in the entry.* Exact, but 9 bytes per hospital in an entry that every holder receives.
 3. *A maximum and a share of the hospital's remainder (chosen).* This is the rule that hospitals follow, in three numbers. Without faults, the log equals the ledger.
+
+**The model's figure.** At first the model advanced its own `spent_costs` by the count of closed rounds, which I expected to equal the log's. It did not: in a
+cluster test, the status showed epsilon 0.781969 and the history 0.781971. Only an in-process simulation, which has no log, still counts that way.
 
 **Costs of earlier jobs that a leader reports.** They used to be signed with the next job, although the operator took them from the leader.
 

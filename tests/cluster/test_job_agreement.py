@@ -14,6 +14,7 @@ from tests.cluster.test_broken_hospital import replace_hospital
 from tests.cluster.test_dashboard import get_path
 from tests.cluster.test_spent_budget import recover_from_backup
 from tests.support.cluster import run_padsum, start_cluster
+from tests.support.costs import continue_job
 from tests.support.waiting import wait_until
 
 
@@ -89,7 +90,10 @@ def test_views_agree_after_each_kind_of_change(tmp_path, monkeypatch):
 
         run_rounds(cluster, 3)
         cluster.nodes["hospital-11"].kill()
-        recover_from_backup(cluster, backup_directory)
+        output = recover_from_backup(cluster, backup_directory)
+        status = cluster.wait_for_status(lambda status: status.job_state == "stopped", "the job has ended")
+        assert read_stored_view(directory) == ("second", "stopped", round_count, pytest.approx(status.epsilon))
+        continue_job(output, tmp_path)
         run_rounds(cluster, 1)
         round_count = check_views(cluster, tmp_path / "second-backup", "second", "paused")
 

@@ -8,11 +8,10 @@ from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.requests import GetModel, GetStatus, JobStateError, SetJobStatus
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.model import create_model, load_model
-from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.protocol.log import JobState, LogState
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
-from tests.support.learning import advance_model
+from tests.support.costs import CostLog
 
 
 async def test_deposed_leader_answers_as_a_follower(tmp_path, monkeypatch):
@@ -37,23 +36,31 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
         await service.handle_request(request_)
 
 
-def create_job_service(tmp_path, model, closed_round_count=0):
+def create_job_service(tmp_path, model):
     term = mock.AsyncMock()
     term.quiesce_rounds, term.leader.job.history.model = contextlib.nullcontext, model
-    term.leader.state = LogState(jobs={"": JobState("running", closed_round_count=closed_round_count)})
+    term.leader.state = LogState(jobs={"": JobState("running")})
     replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, require_verified_log=lambda: None)
     return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
 
 
 @pytest.mark.parametrize("status", ["paused", "stopped"])
 async def test_model_of_a_halted_job_has_the_epsilon_of_its_abandoned_rounds(tmp_path, status):
-    model = advance_model(create_model(create_vector_job(10, rounds=100)))
-    service, term = create_job_service(tmp_path, model, closed_round_count=3)
+    model = (log := CostLog()).save_round(log.start_job(create_vector_job(10, rounds=100)))
+    for _ in range(2):
+        log.close_round(model)
+    service, term = create_job_service(tmp_path, model)
+    term.leader.state = LogState(
+        jobs={model.job_id: JobState("running", closed_round_count=3)}, privacy_costs=log.costs
+    )
     await service.handle_request(SetJobStatus(status))
     halted = load_model(term.commit_change.call_args.args[1].serialize())
-    expected_epsilon = compute_spent_epsilon(model.progress.charge_attempts(3))
-    assert compute_spent_epsilon(halted.progress) == expected_epsilon > compute_spent_epsilon(model.progress)
-    assert advance_model(halted).spent_cost == advance_model(model, closed_count=3).spent_cost
+    assert (
+        halted.spent_cost
+        == log.costs.get_job_cost(model.job_id)
+        == pytest.approx(model.progress.charge_attempts(3).spent_cost)
+    )
+    assert halted.progress.closed_round_count == 3
 
 
 async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):

@@ -88,6 +88,14 @@ class ModelStore:
         return history
 
 
+def copy_logged_costs(model: GlobalModel, state: LogState) -> GlobalModel:
+    """Return `model` for a job change, with the costs of the rounds that were abandoned since its last one."""
+    closed_round_count, costs = state.get_job(model.job_id).closed_round_count, state.privacy_costs
+    return model.replace_progress(
+        model.progress.charge_attempts(closed_round_count, costs.get_split_costs(model.job_id))
+    )
+
+
 def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalModel:
     """Return the first model of `job`, from node.toml. If it is unsigned, hospitals wait for `padsum job update`."""
     signed_job = config.load_signed_job()

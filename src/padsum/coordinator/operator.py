@@ -12,7 +12,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import ModelStore, find_recoverable_model
+from padsum.coordinator.models import ModelStore, copy_logged_costs, find_recoverable_model
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
@@ -346,7 +346,7 @@ class OperatorService:
         )
         if status is None or (status == "stopped" and not is_neutral):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
-        model = model.replace_progress(model.progress.charge_attempts(term.leader.state.job.closed_round_count))
+        model = copy_logged_costs(model, term.leader.state)
         if isinstance(request, requests.UpdateJob):
             model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:

@@ -1,6 +1,7 @@
 """Everything in a model version except its arrays: the round schedule, the privacy budget and the evaluations."""
 
 import math
+from collections.abc import Mapping
 from typing import Final, Literal
 
 import msgspec
@@ -73,8 +74,8 @@ class RejectedSums(msgspec.Struct, frozen=True):
 class JobProgress(msgspec.Struct, frozen=True):
     """`budget` and `spent_costs` are in the units of privacy.accounting; `budget` is 0 without privacy.
 
-    `spent_costs` is how far the schedule has used each split's budget in `closed_round_count` attempts, saved or
-    abandoned. No ledger follows it: protocol.costs has what the job has cost each hospital.
+    `spent_costs` is a copy of the job's costs in protocol.costs, after `closed_round_count` attempts, saved or
+    abandoned. It serves the schedule and readers without the log; no ledger follows it.
 
     The splits have disjoint patients, so each has the whole budget. `revision` counts job updates.
     `clipped_fraction` is None where it cannot be published.
@@ -300,8 +301,13 @@ class JobProgress(msgspec.Struct, frozen=True):
             self.job_id, self.split, self.budget, self.max_round_cost * cost_ratio, remaining_share, unused_cost
         )
 
-    def charge_attempts(self, closed_round_count: int) -> "JobProgress":
-        """Advance `spent_costs` by the attempts at the next round, up to the job's `closed_round_count`."""
+    def charge_attempts(
+        self, closed_round_count: int, logged_costs: Mapping[Split, float] | None = None
+    ) -> "JobProgress":
+        """Take the log's costs after the job's `closed_round_count` attempts. Without a log, follow the schedule."""
+        if logged_costs is not None:
+            costs = {split: logged_costs[split] for split in SPLITS if logged_costs.get(split)}
+            return replace(self, spent_costs=costs, closed_round_count=closed_round_count)
         if (attempt_count := closed_round_count - self.closed_round_count) <= 0:
             return self
         cost = self.get_spent_cost(self.split)
@@ -312,7 +318,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def skip_round(self, summary: RoundSummary, is_probe: bool) -> "JobProgress":
         """Record a saved round that is not applied, and so is none of the job's `rounds`. A probe costs nothing."""
         return replace(
-            self.charge_attempts(summary.closed_round_count - is_probe),
+            self.charge_attempts(summary.closed_round_count - is_probe, summary.spent_costs),
             last_round_id=summary.round_id,
             closed_round_count=summary.closed_round_count,
             counted_round_id=self.counted_round_id or self.last_round_id,
@@ -322,7 +328,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def record_round(self, summary: RoundSummary) -> "JobProgress":
         """Count a saved round, and charge it and every round closed since the previous one."""
         return replace(
-            self.charge_attempts(max(summary.closed_round_count, self.closed_round_count + 1)),
+            self.charge_attempts(max(summary.closed_round_count, self.closed_round_count + 1), summary.spent_costs),
             round_count=self.round_count + 1,
             training_count=self.training_count + (self.kind == "training"),
             last_round_id=summary.round_id,

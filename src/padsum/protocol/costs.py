@@ -78,9 +78,13 @@ class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     jobs: dict[JobId, JobCosts] = {}
 
+    def get_split_costs(self, job_id: str) -> dict[Split, float]:
+        """Return the costs of a hospital in every round."""
+        return {split: item.total_cost for split, item in self.jobs.get(job_id, JobCosts()).splits.items()}
+
     def get_job_cost(self, job_id: str) -> float:
         """Return the highest cost of any patient. The splits have disjoint patients."""
-        return max((item.total_cost for item in self.jobs.get(job_id, JobCosts()).splits.values()), default=0.0)
+        return max(self.get_split_costs(job_id).values(), default=0.0)
 
     def select_site_costs(self, hospital_ids: Collection[int]) -> dict[str, SiteCosts]:
         """Return the costs of the site that has had `hospital_ids`, by job ID."""

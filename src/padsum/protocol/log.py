@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from padsum.legacy.entries import upgrade_body
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.masking.id_sets import Ids
-from padsum.protocol.costs import PrivacyCosts, RoundCost
+from padsum.protocol.costs import Amount, PrivacyCosts, RoundCost, Split
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
@@ -69,6 +69,7 @@ class RoundSaved(BaseBody, frozen=True):
     job_spent_cost: float | msgspec.UnsetType = msgspec.UNSET
     lost_key_bytes: int | msgspec.UnsetType = msgspec.UNSET
     job_id: str = UNNAMED_JOB_ID
+    spent_costs: dict[Split, Amount] | None = None
 
     @property
     def summary(self) -> RoundSummary:
@@ -79,6 +80,7 @@ class RoundSaved(BaseBody, frozen=True):
             self.encoding or b"",
             tuple(self.participant_ids),
             None if self.abandoned_round_count is msgspec.UNSET else self.abandoned_round_count,
+            self.spent_costs,
         )
 
 

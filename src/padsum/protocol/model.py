@@ -6,7 +6,7 @@ from typing import Protocol, Self
 import msgspec
 
 from padsum.masking.task import IntegerVector, Task
-from padsum.protocol.costs import RoundCost
+from padsum.protocol.costs import RoundCost, Split
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -21,6 +21,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     encoding: bytes = b""
     participant_ids: tuple[int, ...] = ()
     abandoned_round_count: int | None = None  # Of the whole log. Releases up to 0.3.0 did not record it.
+    # The job's costs in the log, by split. An in-process simulation has no log.
+    spent_costs: dict[Split, float] | None = None
 
 
 class Model(Protocol):

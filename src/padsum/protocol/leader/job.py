@@ -243,7 +243,12 @@ class JobCoordinator:
         self.deadline = min(self.deadline, self._ended_rounds.deadline)
         if self.history is not None and (oldest_round := self.round) is not None:
             job = state.get_job(self.job_id)
-            effects += oldest_round.start_ending(job, self.history.model, self._shared.checkpoint_period)
+            effects += oldest_round.start_ending(
+                job,
+                state.privacy_costs.get_split_costs(self.history.model.job_id),
+                self.history.model,
+                self._shared.checkpoint_period,
+            )
         return [self._complete_commit(effect, state) for effect in effects]
 
     def is_running(self, state: LogState) -> bool:
