@@ -8,9 +8,11 @@ from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
 from padsum.datasets.policy import LabelPolicy
 from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
 from padsum.operations.jobs import start_job, update_job
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
+from tests.support.operators import create_operator_signer
 
 
 async def test_update_does_not_sign_settings_that_the_leader_has_invented(tmp_path):
@@ -34,6 +36,13 @@ def test_configured_job_has_the_default_label_policy(tmp_path, is_signed):
     provision_federation(Federation(hospital_count=12, job=job if is_signed else None), tmp_path)
     progress = create_configured_model(load_coordinator_config(tmp_path / "coordinator-0"), job).progress
     assert (progress.job.label_policy, bool(progress.signed_job.signature)) == (LabelPolicy(), is_signed)
+
+
+def test_configured_job_that_was_signed_with_other_initial_parameters_starts_unsigned():
+    model = create_model(job := JobSpec(parameter_count=1000))
+    signed_job = create_model(job, model.parameters + 1, create_operator_signer()).progress.signed_job
+    progress = create_configured_model(mock.Mock(load_signed_job=lambda: signed_job), job).progress
+    assert progress.signed_job.signature is None
 
 
 async def test_started_job_has_the_default_label_policy(tmp_path):

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards
 from padsum.coordinator.maintenance_requests import ModelLoss
+from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.errors import ProtocolError
@@ -98,8 +99,11 @@ def copy_logged_costs(model: GlobalModel, state: LogState) -> GlobalModel:
 
 def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalModel:
     """Return the first model of `job`, from node.toml. If it is unsigned, hospitals wait for `padsum job update`."""
-    signed_job = config.load_signed_job()
-    return create_model(set_default_label_policy(job)) if signed_job is None else create_signed_model(signed_job)
+    if (signed_job := config.load_signed_job()) is not None:
+        # The signature of an earlier release covers other initial parameters, so the job needs a new one.
+        with contextlib.suppress(ConfigError):
+            return create_signed_model(signed_job)
+    return create_model(set_default_label_policy(job))
 
 
 async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader) -> ModelHistory:
