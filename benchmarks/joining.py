@@ -21,12 +21,12 @@ from padsum.config.federation import parse_federation
 from padsum.datasets.backbones.backbone import standardize_rows
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
 from padsum.datasets.writer import save_dataset
-from padsum.launcher.cluster import LocalCluster
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.scoring import compute_mean_auc
 from padsum.learning.weights import Weights
+from tests.support.cluster import RunningCluster
 
 FEATURE_COUNT = 384
 SEPARATION = 1.32  # Gives the best possible classifier an AUC of 0.8.
@@ -86,9 +86,12 @@ def train_on_cluster(job: JobSpec, data_directories: Sequence[Path], directory: 
         "rounds": {"interval_s": 0},
         "key": {"initial_age_s": 900},
     }
-    with LocalCluster(directory) as cluster:
+    with RunningCluster(directory) as cluster:
         cluster.provision_federation(parse_federation(table, "the benchmark's federation"))
         cluster.start()
+        cluster.wait_for_status(
+            lambda status: all(item.state != "disconnected" for item in status.hospitals), "all hospitals connect"
+        )
         api.start_job(directory, job)
         api.wait_for_job(directory)
         return api.fetch_model(directory, best=True)
