@@ -1,3 +1,5 @@
+from itertools import islice
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -44,6 +46,16 @@ def test_noisy_job_keeps_what_its_initial_model_has_learned(federation):
     first, noisy_job = train_model(job, sites), replace(job, privacy=PrivacySettings(epsilon=2))
     cold, warm = (train_model(noisy_job, sites[:16], item) for item in (None, first.parameters))
     assert measure_auc(warm, test) > measure_auc(first, test) - 0.03 > measure_auc(cold, test)
+
+
+def test_noisy_rounds_before_a_job_update_get_little_weight(federation):
+    sites, test = federation
+    job = replace(build_job(sites[0], 8, 30), evaluation_interval=0)
+    contributors, participation = create_contributors(job, sites), Participation(2)
+    with seed_noise(np.random.default_rng(0)):
+        *_, last = islice(simulate_rounds(create_model(replace(job, rounds=5000)), contributors, participation), 3)
+        *_, last = simulate_rounds(last.model.update_job(job), contributors, participation)
+    assert measure_auc(last.model, test) > measure_auc(train_model(job, sites), test) - 0.04
 
 
 def test_job_with_more_features_than_patients_learns():

@@ -167,7 +167,7 @@ def _compute_head_values(
         if influence := compute_model_influence(hospital_count):
             factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
         values = sum_class_contrasts(examples, weights, whitening, factors)
-        project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, influence))
+        project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, hospital_count))
     else:
         values = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm(), whitening)
         limit_values(values[None], job, "training", patient_count)

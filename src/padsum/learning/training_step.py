@@ -29,7 +29,7 @@ from padsum.masking.task import IntegerVector
 
 _Arrays: TypeAlias = dict[str, FloatArray]
 
-_SUM_NAME: Final = "contrast_sum"  # The sum of all training rounds, then the deviation of its noise.
+_SUM_NAME: Final = "contrast_sum"  # The precision-weighted sum of all training rounds, then the deviation of its noise.
 _INITIAL_NAME: Final = "initial_weights"
 # A gradient step changes a logit by this many deviations over the square root of `rounds`, so that the noise which a
 # job collects is independent of its length, its number of patients and its privacy settings.
@@ -101,8 +101,9 @@ def _iterate_sum(total: IntegerVector, step: float, control: FloatArray | None) 
 
 def _solve_head(job: JobSpec, changed: _Arrays, values: FloatArray, deviation: float, whitening: Whitening) -> None:
     head, state = BuiltinHead(job), changed[_SUM_NAME]
-    _add_step(state[:-1], head.fold_values(values).ravel())
-    variance = float(state[-1]) * float(state[-1]) + deviation * deviation / job.block_count
+    precision = 1 / (deviation * deviation)  # A job update can change the noise.
+    _add_step(state[:-1], _limit_magnitude(head.fold_values(values).ravel() * precision))
+    variance = float(state[-1]) * float(state[-1]) + precision / job.block_count
     state[-1] = min(math.sqrt(variance), MAX_MAGNITUDE)
     initial_weights = changed[_INITIAL_NAME].reshape(len(job.labels), -1)
     weights = solve_weights(state[:-1].reshape(head.value_shape), float(state[-1]), initial_weights, whitening)

@@ -118,7 +118,7 @@ def test_missing_labels_join_no_class():
 @pytest.mark.parametrize("label", [0, 1])
 def test_hospital_with_one_class_contributes_a_smaller_norm(label):
     values = compute_hospital_values(build_model(1), np.ones((500, 24)), np.full((500, 1), label))
-    assert np.linalg.norm(values) == pytest.approx(0.6)
+    assert np.linalg.norm(values) == pytest.approx(0.7)
 
 
 def test_no_forged_model_spreads_the_hospitals_over_more_than_a_third_of_the_bound():

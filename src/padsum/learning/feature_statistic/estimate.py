@@ -102,7 +102,20 @@ def _estimate_spikes(moment: Floats, trace: float, deviation: float) -> tuple[ND
     directions /= np.maximum(np.sqrt(sum_rows(directions * directions)), 1e-30)
     spikes = np.sqrt((squares - low_edge * low_edge) * np.maximum(1 - high_edge * high_edge / squares, 0))
     trace = max(trace, math.fsum(spikes) / (1 - _MIN_REST_VARIANCE), 1e-30)
+    if column_count == feature_count:
+        spikes *= _compute_dispersion_factor(moment, deviation, spikes)
     return directions.T.astype(np.float32), spikes * (feature_count / trace)
+
+
+def _compute_dispersion_factor(moment: Floats, deviation: float, spikes: Floats) -> float:
+    """Return the factor of at most 1 at which `spikes` spread the eigenvalues no more than the symmetric `moment` does.
+
+    If the mean eigenvalue is near the noise's edge, noise alone lifts half of the eigenvalues above it.
+    """
+    count, trace, spike_sum = len(moment), math.fsum(moment.diagonal()), math.fsum(spikes)
+    measured = math.fsum(sum_rows(moment * moment)) - trace * trace / count - moment.size * deviation * deviation
+    implied = math.fsum(spikes * spikes) - spike_sum * spike_sum / count
+    return math.sqrt(min(max(measured, 0.0) / max(implied, 1e-30), 1.0))
 
 
 def _multiply(left: Floats, right: Floats) -> Floats:

@@ -20,7 +20,7 @@ _FULL_FACTOR_SLOPE: Final = 0.4  # That of tanh at about one deviation of the lo
 # With one label, a hospital with almost one class has no contrast, and sends its signed mean input instead. That term
 # fades out at P N / (P + N) = _ONE_CLASS_PAIR_COUNT, and the contrast gets the rest of the sensitivity.
 _ONE_CLASS_GAIN: Final = 0.075
-_ONE_CLASS_NORM: Final = 0.6
+_ONE_CLASS_NORM: Final = 0.7
 _ONE_CLASS_PAIR_COUNT: Final = 4.0
 _CONTRAST_SHARE: Final = 1 - _ONE_CLASS_GAIN - _ONE_CLASS_NORM / _ONE_CLASS_PAIR_COUNT
 

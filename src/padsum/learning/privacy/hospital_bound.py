@@ -17,13 +17,14 @@ from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
-# The norm of one class contrast: the least, and the most with one label and with very many. The more directions the
+# The norm of one class contrast: the least and the most, with one label and with very many. The more directions the
 # whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
 # hold under a forged statistic (journal/decisions/whitened-head.md).
-_MIN_CONTRAST_NORM: Final = 0.75
+_MIN_CONTRAST_NORMS: Final = (0.9, 0.7)
 _MAX_CONTRAST_NORMS: Final = (1.25, 1.67)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
+_SMALL_ROSTER_LIMIT: Final = 24  # At the least norm, the sum of fewer hospitals has too little signal.
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
 # norm lies in the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
@@ -108,7 +109,7 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     if kind in _MAX_BALANCED_WEIGHTS:
         return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
     if job.balances_classes:
-        column_norm = max(compute_contrast_norm(job, job.feature_count, influence) for influence in (0, 1))
+        column_norm = max(compute_contrast_norm(job, job.feature_count, count) for count in (1, _SMALL_ROSTER_LIMIT))
         return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
 
@@ -124,11 +125,13 @@ def compute_model_influence(hospital_count: int) -> float:
     return min(max(share, 0.0), 1.0)
 
 
-def compute_contrast_norm(job: JobSpec, effective_rank: float, influence: float = 0.0) -> float:
+def compute_contrast_norm(job: JobSpec, effective_rank: float, hospital_count: int) -> float:
     """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions."""
     if job.hospital_level == "vector":
         return 1 / math.sqrt(BuiltinHead(job).value_shape[0])
-    norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), _MIN_CONTRAST_NORM)
+    is_small_roster, influence = hospital_count < _SMALL_ROSTER_LIMIT, compute_model_influence(hospital_count)
+    min_norm = _get_steered_norm(job) if is_small_roster else _interpolate_by_labels(job, *_MIN_CONTRAST_NORMS)
+    norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), min_norm)
     norm = min(norm, _interpolate_by_labels(job, *_MAX_CONTRAST_NORMS))
     return ((1 - influence) * norm + influence * _get_steered_norm(job)) * math.sqrt(_get_variance_factor(job))
 
