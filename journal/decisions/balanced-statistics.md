@@ -98,3 +98,9 @@ A repeated test round has 2.8 times the noise or more, which the intervals inclu
 ## Stored sums
 
 Format 2's rounds are replayed from `legacy/`. Its test sums keep their AUC, sensitivities and specificities; their prevalence is dropped, and their calibration is fitted again.
+
+**The drawn ROC curve.** The AUC and the shares are separate values of the sum, with independent noise, so a free fit once had an area of 0.88 under a printed 0.945.
+In 30 simulated sums for each of five cases with 12 hospitals, the largest difference was 0.047 to 0.089, without a bias; with 36 hospitals it was 0.010. The drawn curve is now a fit that is constrained to
+the printed AUC, which leaves at most 0.0005. That has a price: the shares were often the more precise measurement, so the curve's mean distance from the true one rose from
+0.013 to 0.016 (12 hospitals of 50 patients), 0.009 to 0.017 (20 patients, AUC 0.99) and 0.0070 to 0.0074 (36 hospitals). An AUC from both would be more precise, but the shares pool the hospitals
+while the AUC is within hospitals, and its interval would need a new validation. No printed figure uses the constrained fit.

@@ -112,3 +112,13 @@ def test_figure_that_is_mostly_noise_is_unavailable():
     (metrics,) = compute_federated_metrics(draw_final_evaluation(np.random.default_rng(0), [100] * 36, 0.02, 2), [0.02])
     assert metrics.estimates["auc"] is not None
     assert metrics.estimates["auprc"] is metrics.estimates["brier"] is None
+
+
+@pytest.mark.parametrize("separation", [1.0, 2.3, 3.2])
+def test_area_under_the_roc_curve_is_the_printed_auc(separation):
+    generator = np.random.default_rng(0)
+    for _ in range(4):
+        (metrics,) = compute_federated_metrics(draw_final_evaluation(generator, [25] * 12, 0.5, separation), [0.5])
+        false_rates, true_rates = np.transpose([(0, 0), *reversed(metrics.roc)])
+        area = np.diff(false_rates) @ (true_rates[:-1] + true_rates[1:]) / 2
+        assert area == pytest.approx(metrics.estimates["auc"].value, abs=0.003)

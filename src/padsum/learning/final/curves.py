@@ -71,6 +71,11 @@ def accumulate_masses(masses: Values) -> Values:
     return np.asarray(sums / sums[:, -1:])
 
 
+def compute_auc(curves: Values) -> float:
+    """Return the area under the ROC curve of `curves`, which have the end points 0 and 1."""
+    return float(np.diff(curves[1]) @ (curves[0, :-1] + curves[0, 1:]) / 2)
+
+
 def make_monotone(curves: Values) -> Values:
     result: Values = np.apply_along_axis(lambda row: optimize.isotonic_regression(row).x, -1, curves)
     return result.clip(0, 1)

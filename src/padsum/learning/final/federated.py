@@ -4,12 +4,20 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.final import fitting, unbalanced
 from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, merge_thresholds
-from padsum.learning.final.metrics import INTERVAL_LEVELS, REPLICATE_COUNT, Estimate, LabelAnalysis, LabelMetrics
+from padsum.learning.final.metrics import (
+    INTERVAL_LEVELS,
+    REPLICATE_COUNT,
+    Estimate,
+    LabelAnalysis,
+    LabelMetrics,
+    build_roc,
+)
 from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
 
@@ -89,7 +97,9 @@ def _analyze_curves(
         estimates["auc"] = _estimate_auc(curves, curves.auc)
     if (auc := estimates["auc"]) is None or auc.high - auc.low > _MAX_WIDTH:
         return None
-    return analysis.build_metrics(estimates, counts, prevalence)
+    # The AUC and the shares have independent noise, so a free fit would contradict the printed AUC.
+    roc = build_roc(SmoothCurves(curves, thresholds, _BUMP_DEVIATION, auc.value).get_mode())
+    return replace(analysis.build_metrics(estimates, counts, prevalence), roc=roc)
 
 
 def _compute_linear_radii(

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import NO_CALIBRATION, OPERATING_POINT_NAMES, Calibration, LabelCalibration
-from padsum.learning.final.curves import Values, accumulate_masses
+from padsum.learning.final.curves import Values, accumulate_masses, compute_auc
 
 REPLICATE_COUNT: Final = 400
 INTERVAL_LEVELS: Final = (0.025, 0.975)
@@ -92,7 +92,7 @@ class LabelAnalysis:
         """Return the metrics that are linear in each class's curve, so that noise in `curves` gives them no bias."""
         masses = np.diff(curves) * [[1 - prevalence], [prevalence]]
         values = {
-            "auc": np.diff(curves[1]) @ (curves[0, :-1] + curves[0, 1:]) / 2,
+            "auc": compute_auc(curves),
             "prevalence": prevalence,
             "mean_probability": masses.sum(axis=0) @ self._probabilities,
             "brier": masses[0] @ self._probabilities**2 + masses[1] @ (1 - self._probabilities) ** 2,
@@ -119,11 +119,15 @@ class LabelAnalysis:
         sums, totals = np.add.reduceat([masses * self._probabilities, masses], self._bin_starts, axis=1).tolist()
         bins = zip(sums, totals, [estimates.pop(str(index)) for index in range(len(sums))], strict=True)
         reliability = [(value / total, share) for value, total, share in bins if total and share]
-        indices = np.searchsorted(self._curves.mean(axis=0)[:-1], np.linspace(0, 1, _ROC_POINT_COUNT))
-        roc = [(1 - x, 1 - y) for x, y in self._curves[:, np.unique(indices)].T.tolist()]
+        roc = build_roc(self._curves)
         calibrate = (self._calibration or NO_CALIBRATION).compute_probabilities
         thresholds = {name: float(calibrate(np.array(value))) for name, value in self._thresholds.items()}
         return LabelMetrics(estimates, thresholds, roc, reliability, float(counts[0]), float(counts[1]), prevalence)
+
+
+def build_roc(curves: Values) -> list[tuple[float, float]]:
+    indices = np.searchsorted(curves.mean(axis=0)[:-1], np.linspace(0, 1, _ROC_POINT_COUNT))
+    return [(1 - x, 1 - y) for x, y in curves[:, np.unique(indices)].T.tolist()]
 
 
 def _analyze_exact_scores(

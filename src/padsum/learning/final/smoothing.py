@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 from scipy import optimize, special  # type: ignore[import-untyped]
 
-from padsum.learning.final.curves import NoisyCurves, Values
+from padsum.learning.final.curves import NoisyCurves, Values, compute_auc
 
 # The bumps' centers and width are in standard deviations of the thresholds.
 _BUMP_CENTERS: Final = np.linspace(-2, 2, 11)
@@ -20,12 +20,19 @@ _BUMP_WIDTH: Final = 0.4
 _PRIOR_MEANS: Final = np.array([0, 0.7] + [0] * len(_BUMP_CENTERS))
 _LINE_DEVIATIONS: Final = (3, 0.7)
 _MIN_SHARE_DEVIATION: Final = 0.003
+# Holds a given AUC to the three digits that a report prints.
+_AUC_DEVIATION: Final = 0.0003
 
 
 class SmoothCurves:
-    """Curves are (class, edge): the share below each distinct threshold, between the end points 0 and 1."""
+    """Curves are (class, edge): the share below each distinct threshold, between the end points 0 and 1.
 
-    def __init__(self, curves: NoisyCurves, thresholds: Values, bump_deviation: float) -> None:
+    With `auc`, the fit is constrained to that area under the ROC curve.
+    """
+
+    def __init__(
+        self, curves: NoisyCurves, thresholds: Values, bump_deviation: float, auc: float | None = None
+    ) -> None:
         self._prior_deviations = np.array([*_LINE_DEVIATIONS] + [bump_deviation] * len(_BUMP_CENTERS))
         edges, edge_indices = np.unique(thresholds, return_inverse=True)
         self._positions = (edges - edges.mean()) / edges.std()
@@ -35,7 +42,10 @@ class SmoothCurves:
         def compute_residuals(parameters: Values) -> Values:
             gain = 1 + parameters[-1] * curves.weight_deviation
             shares = 0.5 + gain * (self._compute_shares(parameters)[:, edge_indices] - 0.5)
-            return np.append((shares - curves.shares) / deviations, parameters)
+            residuals = np.append((shares - curves.shares) / deviations, parameters)
+            if auc is None:
+                return residuals
+            return np.append(residuals, (compute_auc(self._build_curves(parameters)) - auc) / _AUC_DEVIATION)
 
         fit = optimize.least_squares(compute_residuals, np.zeros(2 * len(_PRIOR_MEANS) + 1))
         self._parameters = fit.x
