@@ -19,6 +19,7 @@ from padsum.learning.progress import JobProgress, RejectedSums
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES, KeyProblemCause
+from padsum.protocol.leader.lateness import Lateness
 from padsum.replication.messages import Fault
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
@@ -175,3 +176,9 @@ def test_metric_counts_missed_rounds_and_not_round_ids():
     )
     lines = render_metrics(add_verdict(status, LeaderFindings())).decode().splitlines()
     assert {line.split()[-1] for line in lines if line.startswith("padsum_hospital_rounds_since_included{")} == {"3.0"}
+
+
+def test_late_job_is_degraded_and_the_status_says_why():
+    status = create_status(job=JobProgress(JobSpec(name="head"), "0" * 32, 1.0), round_interval_s=2)
+    text = format_status(add_verdict(status, LeaderFindings(lateness=Lateness(50, 25, 2, "waiting for key"))))
+    assert all(part in text for part in ("DEGRADED", "'head' is late", "2 of the 25 rounds", "waiting for key"))

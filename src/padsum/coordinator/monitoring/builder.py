@@ -120,6 +120,7 @@ class StatusBuilder:
             links=self.links.summary,
             rare_inclusions=self.recent_rounds.find_rarely_included(connected_ids),
             key_shortage=select_shortage(leader.job.wait, leader.job.scheduler) if is_running else None,
+            lateness=leader.job.lateness.find_lateness(now) if is_running else None,
             # The stock lifetime covers the timeout of a plan.
             stall_timeout_s=STALL_CYCLE_COUNT
             * (max(leader.job.timing.period_s, sessions.stock_lifetime_s) + training_s),

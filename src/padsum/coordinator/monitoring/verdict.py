@@ -29,6 +29,7 @@ from padsum.coordinator.status import (
 from padsum.formatting import MAX_NAMED_COUNT, format_ids, format_names
 from padsum.learning.plugins.failures import format_advice
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES
+from padsum.protocol.leader.lateness import Lateness
 from padsum.replication.etcd.versions import describe_version_problems
 from padsum.scheduling.decisions import Link, Wait
 from padsum.transport.pem import describe_expiry
@@ -60,6 +61,7 @@ class LeaderFindings:
     links: LinkSummary = field(default_factory=LinkSummary)
     rare_inclusions: Mapping[int, tuple[int, int]] = field(default_factory=dict)
     key_shortage: Wait | None = None
+    lateness: Lateness | None = None
     stall_timeout_s: float = math.inf
 
 
@@ -76,7 +78,7 @@ def add_verdict(status: FederationStatus, findings: LeaderFindings) -> Federatio
         *_find_expiring_certificates(status),
     ]
     if not any(problem.severity == "critical" for problem in problems):
-        problems += _find_round_problems(status, findings.stall_timeout_s)
+        problems += _find_round_problems(status, findings)
     if status.job is not None and (rejected := status.job.rejected_sums) is not None:
         problems += [Problem("warning", "rejected_sums", rejected.format_problem(), hospital_ids=rejected.suspect_ids)]
     if not problems:
@@ -270,16 +272,24 @@ def _find_hospital_problems(hospitals: Sequence[HospitalStatus]) -> Iterator[Pro
         )
 
 
-def _find_round_problems(status: FederationStatus, stall_timeout_s: float) -> Iterator[Problem]:
+def _find_round_problems(status: FederationStatus, findings: LeaderFindings) -> Iterator[Problem]:
     """These cover every cause that has no rule of its own."""
-    if status.job_state == "running" and (status.version_age_s or 0) > stall_timeout_s:
+    if status.job_state == "running" and (status.version_age_s or 0) > findings.stall_timeout_s:
         summary = f"no round has been saved for {status.version_age_s:.0f} s: {status.waiting_for}"
         # The duration of a hospital's first update is unknown until it ends.
         is_training = status.waiting_cause == "hospitals" and any(item.state == "training" for item in status.hospitals)
         is_first_update = status.job is None or not status.job.training_count
         yield Problem("warning" if is_training and is_first_update else "critical", "stalled", summary)
-    elif status.waiting_cause == "backoff":
+        return
+    if status.waiting_cause == "backoff":
         yield Problem("warning", "backoff", status.waiting_for, "The dashboard and the leader's log have the reasons.")
+    if (late := findings.lateness) is not None:
+        name = status.job.job.name if status.job else ""
+        summary = (
+            f"job {name!r} is late: it saved {late.saved_count} of the {late.due_count} rounds that were due in the "
+            f"last {late.duration_s:.0f} s, at an interval of {status.round_interval_s:g} s"
+        )
+        yield Problem("warning", "job_late", summary, f"Its longest delay: {late.reason}", name)
 
 
 def _format_links(links: Sequence[Link], total_count: int) -> str:

@@ -20,6 +20,7 @@ from padsum.protocol.leader.acceptance import build_acceptance
 from padsum.protocol.leader.effects import Commit, Effect, RecordEvent, Send
 from padsum.protocol.leader.ended_rounds import EndedRounds
 from padsum.protocol.leader.health import HospitalHealth
+from padsum.protocol.leader.lateness import LatenessMonitor
 from padsum.protocol.leader.liveness import Liveness
 from padsum.protocol.leader.lost_key import LostKey
 from padsum.protocol.leader.planning import RoundPlanner
@@ -40,7 +41,7 @@ from padsum.protocol.round_messages import (
     HospitalRoundMessage,
     Open,
 )
-from padsum.scheduling.decisions import Overlap, Wait
+from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.readiness import OVERDUE_FACTOR
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
@@ -84,6 +85,7 @@ class JobCoordinator:
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
+        self.lateness = LatenessMonitor(shared.settings.interval_s)
         # The base-2 logarithm of the last plan's prime.
         self.field_bits: float | None = None
         self.deadline = now
@@ -96,6 +98,7 @@ class JobCoordinator:
         self._import_ids: dict[int, str] = {}
         # As decided for the last plan.
         self._overlap = Overlap.NONE
+        self._round_outcome = "the first round has not ended"
         self._lost_key = LostKey(state, job_id)
 
     @property
@@ -113,6 +116,9 @@ class JobCoordinator:
         job = state.get_job(self.job_id)
         if wall_time is not None and job.saved_wall_time is not None:
             self.scheduler.inherit_round(wall_time - job.saved_wall_time, now)
+        if wall_time is not None and (version_entry := job.version_entry) is not None:
+            due_in_s = self._shared.settings.interval_s if isinstance(version_entry.body, RoundSaved) else 0.0
+            self.lateness.start_intervals(now - max(wall_time - version_entry.wall_time, 0) + due_in_s)
         for entry in job.closed_entries:
             if not (plan := cast(RoundClosed, entry.body).plan):
                 raise RuntimeError(f"entry index={entry.index} is an active round without its plan")
@@ -216,9 +222,12 @@ class JobCoordinator:
                 member_ids = self._sessions.select_planned_ids(round_.plan)
                 return round_.start_unmasking(entry, commit.blobs[0], member_ids, now)
             case RoundSaved(round_id, participant_ids):
+                self.lateness.record_saved_round(now)
+                self._round_outcome = f"the last round took {now - self.rounds[round_id].started_at:.1f} s"
                 event = RoundSaveCommitted(round_id, tuple(participant_ids), body.aggregate_digest, body.model_digest)
                 return [RecordEvent(event), *self._end_round(round_id, Publish(entry, commit.blobs[0]), now)]
             case RoundAbandoned(round_id, reason):
+                self._round_outcome = f"round {round_id} was abandoned: {reason}"
                 effects = self._end_round(round_id, Abandon(round_id), now)
                 return [RecordEvent(RoundAbandonCommitted(round_id, reason)), *effects]
             case _:
@@ -254,6 +263,22 @@ class JobCoordinator:
     def is_running(self, state: LogState) -> bool:
         is_finished = self.history is None or self.history.model.is_finished
         return state.get_job(self.job_id).status == "running" and not is_finished
+
+    def record_delay(self, state: LogState, storage_problem: str, now: float) -> None:
+        """Tell `lateness` what the next saved round waits for, after each poll."""
+        if not self.is_running(state):
+            self.lateness = LatenessMonitor(self._shared.settings.interval_s)
+            return
+        if storage_problem:
+            cause, reason = "replication", storage_problem
+        elif self.rounds:
+            cause, reason = "round", f"waiting for rounds to end: {self._round_outcome}"
+        elif self.wait is None:
+            cause, reason = "log", "waiting for the coordinators to commit a change"
+        else:
+            cause, reason = "" if self.wait.cause is WaitCause.PACING else self.wait.cause, self.wait.reason
+        self.lateness.start_intervals(now)
+        self.lateness.record_delay(cause, reason, now)
 
     def is_due(self, may_open: bool, earliest_at: float, now: float) -> bool:
         """Return whether to call `plan_round` now. The leader permits that if `may_open`, from `earliest_at` on."""
