@@ -211,6 +211,7 @@ def test_dead_key_server_is_named_first(cluster):
             "the key server is named",
         )
         assert status.waiting_cause == "key_source_unreachable"
+        assert not re.search(r"Error|Errno", str(status.health.problems))
         assert 'subject="key-server-0' in get_path(cluster, status.replication.leader_id, "/metrics")
     finally:
         cluster.nodes["key-server-0"].start()

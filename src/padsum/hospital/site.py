@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
+from padsum.formatting import describe_error
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
 from padsum.hospital.model_store import write_model
 from padsum.hospital.monitoring import serve_monitoring
@@ -124,7 +125,9 @@ class Site:
         try:
             await asyncio.to_thread(sync_records, self._config.data_directory, not self._is_record_linked)
         except OSError as error:
-            self._set_storage_problem("record", f"cannot write the record of sent data, so none is sent: {error}")
+            self._set_storage_problem(
+                "record", f"cannot write the record of sent data, so none is sent: {describe_error(error)}"
+            )
             return False
         self._is_record_linked = True
         return True
@@ -255,7 +258,9 @@ class Site:
         try:
             append_record(self._config.data_directory, record)
         except OSError as error:
-            self._set_storage_problem("record", f"cannot write the record of sent data, so none is sent: {error}")
+            self._set_storage_problem(
+                "record", f"cannot write the record of sent data, so none is sent: {describe_error(error)}"
+            )
             return False
         self._set_storage_problem("record", "")
         self._totals = totals

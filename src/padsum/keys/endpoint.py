@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import aiohttp
 
 from padsum.clock import get_monotonic_time
+from padsum.formatting import describe_error
 from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
@@ -207,7 +208,7 @@ class Endpoint:
             self._is_unresponsive = False
             cause = error.__cause__ if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__ else error
             is_safe = isinstance(cause, OSError | _ReplyTooLargeError)
-            self._report_unreachable(repr(cause) if is_safe else type(cause).__name__)
+            self._report_unreachable(describe_error(cause) if is_safe else "no complete and valid HTTP reply")
             return None
         now = get_monotonic_time()
         self._is_unresponsive, self.is_reachable = False, True

@@ -18,6 +18,7 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
+from padsum.formatting import describe_error
 from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
@@ -273,7 +274,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
             if self._write_error is None:
                 logger.error("cannot write to %s: %s", self.directory, error)
                 self._schedule_probe()
-            self._write_error = f"cannot write to {self.directory}: {error}"
+            self._write_error = f"cannot write to {self.directory}: {describe_error(error)}"
             raise DiskWriteError(self._write_error) from error
         finally:
             self._write_deadlines.pop(function, None)

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol, cast
 
 from padsum.errors import PadsumError
+from padsum.formatting import describe_error
 from padsum.transport.candidates import dial_candidates
 from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
 from padsum.transport.proxy import find_proxy, open_tunnel
@@ -158,7 +159,7 @@ class Connection(asyncio.Protocol):
             self._on_open(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._set_closed(f"connection lost: {exc!r}" if exc else "closed by the peer")
+        self._set_closed(f"connection lost: {describe_error(exc)}" if exc else "closed by the peer")
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
@@ -235,8 +236,7 @@ async def connect(address: Address, context: ssl.SSLContext | None, expected_pee
                     Connection, sock=await opening, ssl=context, server_hostname=address.host
                 )
     except OSError as error:
-        # asyncio replaces the text of a refusal with "Connect call failed" and the address.
-        cause = "connection refused" if isinstance(error, ConnectionRefusedError) else str(error) or repr(error)
+        cause = describe_error(error)
         route = "" if proxy is None else f" through proxy {proxy.address}"
         raise ConnectionClosedError(f"cannot connect to {expected_peer} at {address}{route}: {cause}") from None
     if connection.close_reason is None and connection.peer != expected_peer:

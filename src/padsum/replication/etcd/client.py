@@ -11,6 +11,7 @@ from typing import Any
 import aiohttp
 from msgspec import Struct
 
+from padsum.formatting import describe_error
 from padsum.replication.errors import EtcdError
 
 REQUEST_TIMEOUT_S = 3.0
@@ -86,7 +87,7 @@ class EtcdClient:
                 return reply
         except (aiohttp.ClientError, OSError, RuntimeError) as error:
             # aiohttp raises RuntimeError for a request on a session that was closed because etcd stopped.
-            raise EtcdError(f"etcd {path} failed: {error!r}") from error
+            raise EtcdError(f"etcd {path} failed: {describe_error(error)}") from error
 
     async def run_transaction(
         self, comparisons: Sequence[Json], success: Sequence[Json], failure: Sequence[Json], timeout_s: float
