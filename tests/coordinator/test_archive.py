@@ -207,7 +207,7 @@ async def test_report_names_the_hospitals_of_the_roster_under_which_the_job_ran(
     change_roster(3)
     append_checkpoint(log, start_job(log, "a"), 1, round_count=1, last_round_id=1)
     change_roster(4)
-    _, participation = await fetch_job_results(Archive(log, tmp_path), None)
+    _, participation, _ = await fetch_job_results(Archive(log, tmp_path), None)
     assert [item.round_count for item in participation.list_hospitals()] == [0, 1, 0]
 
 
@@ -292,6 +292,6 @@ async def test_report_omits_the_rounds_that_a_recovery_has_discarded(
             log.append_entry(JobChanged("paused", models[restored_round_id].digest, False))
     log.state.index = len(log.entries)
 
-    _, participation = await fetch_job_results(Archive(log, tmp_path), None)
+    _, participation, _ = await fetch_job_results(Archive(log, tmp_path), None)
 
     assert [item.name for item in participation.list_hospitals()] == [f"hospital-{key}" for key in expected_round_ids]

@@ -15,7 +15,7 @@ def test_auc_that_is_mostly_noise_is_undefined():
     evaluations = tuple(Evaluation(1, 1, 12, 0.0, (LabelResult(0.939, error, 50, 50),)) for error in (0.01, 0.815))
     status = create_status(job=JobProgress(JobSpec(), "0" * 32, 1.0, evaluations=evaluations))
     points = build_snapshot(status, None).evaluations
-    assert [(point.mean_auc, point.text) for point in points] == [(0.939, "0.939 +- 0.010"), (None, "undefined")]
+    assert [(point.mean_auc, point.text) for point in points] == [(0.939, "0.939 +- 0.010"), (None, "unavailable")]
     assert b"validation_auc" not in render_metrics(status)
 
 

@@ -56,8 +56,8 @@ def build_evaluation(*results):
 @pytest.mark.parametrize(
     ("results", "expected_text"),
     [
-        ([(1.0, 0.05)] + [(None, 0)] * 13, "undefined"),
-        ([(0.817, 0.758)], "undefined"),
+        ([(1.0, 0.05)] + [(None, 0)] * 13, "unavailable"),
+        ([(0.817, 0.758)], "unavailable"),
         ([(0.9, 0.03)], "0.900 +- 0.030"),
         ([(0.8, 0.12)] * 9 + [(None, 0)] * 5, "0.800 +- 0.040 over 9 of 14 labels"),
     ],
@@ -65,7 +65,7 @@ def build_evaluation(*results):
 def test_mean_that_is_mostly_noise_is_undefined(results, expected_text):
     evaluation = build_evaluation(*results)
     assert evaluation.format_mean_auc() == expected_text
-    assert (evaluation.mean_auc is None) == (expected_text == "undefined")
+    assert (evaluation.mean_auc is None) == (expected_text == "unavailable")
 
 
 def test_evaluations_are_compared_on_their_common_labels():

@@ -88,7 +88,7 @@ def test_fourteen_labels_train_and_one_without_positives_is_undefined():
     model = simulate_job(job, dataset)[-1].model
     assert min(compute_test_aucs(model, dataset)[:13]) > 0.9
     assert [label.auc is None for label in model.progress.evaluations[-1].labels] == [False] * 13 + [True]
-    assert "undefined" in format_history(model.progress).splitlines()[-5]
+    assert "unavailable" in format_history(model.progress).splitlines()[-5]
     plot = ElementTree.fromstring(draw_curve(model.progress))
     assert len(plot.findall("{*}circle")) == 4
     assert plot.find("{*}text").text.startswith("<b> :")

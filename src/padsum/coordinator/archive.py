@@ -96,12 +96,11 @@ class Archive:
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
 
-    async def get_roster(self, job_number: int) -> Roster:
-        """Return the roster of the job's last round."""
-        for entry in await self._log.read_entries(max((await self._find_job(job_number)).roster_index, 1), 1):
+    async def get_roster(self, entry_index: int) -> Roster:
+        for entry in await self._log.read_entries(max(entry_index, 1), 1):
             if isinstance(entry.body, RosterChanged):
                 return entry.body.signed_roster.roster
-        raise PadsumError(f"the log has no roster for job_number={job_number}")
+        raise PadsumError(f"the log has no roster at entry_index={entry_index}")
 
     async def get_aggregate(self, round_id: int) -> StoredAggregate:
         entry, body = await self._find_saved_round(round_id)

@@ -21,7 +21,7 @@ from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
 from padsum.storage import FileWriter, decode_with_checksum, encode_with_checksum, write_durably
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 FILE_NAME = "jobs.json"
 # A restart reads at most this many entries again.
 SAVE_INTERVAL_ENTRY_COUNT = 512
@@ -117,13 +117,15 @@ class JobIndex:
         body = entry.body
         if isinstance(body, JobChanged) and body.is_new_job:
             return Timeline()
+        if isinstance(body, JobChanged) and timeline.buckets:
+            timeline.changed_round_id = timeline.buckets[-1].last_round_id
         if isinstance(body, RoundSaved) and body.job_spent_cost is not msgspec.UNSET:
             timeline.spent_cost = body.job_spent_cost
         elif isinstance(body, RoundSaved):
             model = await self._load_model(job, entry.index) if body.has_checkpoint else None
             timeline.spent_cost = None if model is None else model.spent_cost
         if isinstance(body, RoundSaved | RoundAbandoned):
-            timeline.add_round(body, entry.wall_time)
+            timeline.add_round(body, entry.wall_time, job.round_count)
         return timeline
 
     async def _load_model(self, job: JobInfo, last_index: int) -> GlobalModel | None:
@@ -165,14 +167,16 @@ def _apply_entry(jobs: list[JobInfo], entry: Entry, roster_index: int) -> None:
             uncounted_index=entry.index if body.job_round_count is msgspec.UNSET else 0,
             first_round_id=job.first_round_id or (body.round_id if round_count else None),
             last_round_id=body.round_id,
-            roster_index=roster_index,
+            saved_round_count=job.saved_round_count + 1,
         )
     else:
         return
     if isinstance(body, JobChanged) or body.has_checkpoint:
         job = replace(job, checkpoint_index=entry.index, checkpoint_digest=body.model_digest)
-    job = replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
-    jobs[-1] = replace(job, roster_index=job.roster_index or roster_index)
+    earlier_indexes = job.roster_indexes if jobs[-1].saved_round_count else ()
+    if roster_index and roster_index not in earlier_indexes and (isinstance(body, RoundSaved) or not earlier_indexes):
+        job = replace(job, roster_indexes=(*earlier_indexes, roster_index))
+    jobs[-1] = replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
 
 
 def _read_file(path: Path) -> _IndexFile:

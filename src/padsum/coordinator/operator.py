@@ -266,8 +266,10 @@ class OperatorService:
         match query:
             case requests.GetRounds(count, before_index):
                 return await archive.get_rounds(count, before_index)
-            case requests.GetRoster(job_number):
-                return self.rosters.signed_roster.roster if job_number is None else await archive.get_roster(job_number)
+            case requests.GetRoster(entry_index):
+                return (
+                    self.rosters.signed_roster.roster if entry_index is None else await archive.get_roster(entry_index)
+                )
             case requests.ListJobs():
                 return await archive.list_jobs()
             case requests.GetModel(round_id, job_number):

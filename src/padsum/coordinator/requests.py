@@ -61,9 +61,9 @@ class GetProgress(BaseRequest, frozen=True):
 
 
 class GetRoster(BaseRequest, frozen=True):
-    """Replies with the Roster of the last round of that job, or by default with the latest one."""
+    """Replies with the Roster in that log entry, or by default with the latest one."""
 
-    job_number: int | None = None
+    entry_index: int | None = None
 
 
 class GetLatestRoster(BaseRequest, frozen=True):
@@ -157,7 +157,9 @@ class JobInfo(msgspec.Struct, frozen=True):
 
     `name`, `job_id` and `planned_round_count` are None if no model of the job is available, as after a prune by 0.2.0.
     The entries `checkpoint_index` and `version_index` have the job's last stored model and its last model, which is
-    also the blob `archived_digest` once a prune has passed it. The entry `roster_index` has its last round's roster.
+    also the blob `archived_digest` once a prune has passed it.
+    The entries `roster_indexes` have the rosters of its saved rounds, or without any, that of its last change.
+    `saved_round_count` also counts what `round_count` omits: probes, rejected sums and rounds that a recovery undid.
     `uncounted_index` is a last version without `job_round_count`, until `round_count` has been read from its model.
     """
 
@@ -174,10 +176,11 @@ class JobInfo(msgspec.Struct, frozen=True):
     checkpoint_digest: bytes = b""
     version_index: int = 0
     version_digest: bytes = b""
-    roster_index: int = 0
+    roster_indexes: tuple[int, ...] = ()
     uncounted_index: int = 0
     archived_digest: bytes = b""
     statistic_key: str = ""
+    saved_round_count: int = 0
 
     @property
     def is_finished(self) -> bool:

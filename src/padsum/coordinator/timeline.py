@@ -16,6 +16,8 @@ class Bucket(msgspec.Struct, kw_only=True):
     first_round_id: int
     last_round_id: int = 0
     end_wall_time: float = 0.0
+    # The job's applied rounds up to the end of this bucket. `saved_count` also has probes and rejected sums.
+    job_round_count: int = 0
     saved_count: int = 0
     abandoned_count: int = 0
     last_abandon_reason: str = ""
@@ -31,6 +33,8 @@ class Timeline(msgspec.Struct):
     buckets: list[Bucket] = []
     spent_cost: float | None = 0.0
     delta: float | None = None
+    # The last round before the job's latest pause, resumption or update.
+    changed_round_id: int = 0
 
     def copy(self) -> "Timeline":
         """Only the last bucket ever changes in place, so the others are shared."""
@@ -43,7 +47,7 @@ class Timeline(msgspec.Struct):
         if self.buckets:
             self.buckets[-1].spent_cost = spent_cost
 
-    def add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float) -> None:
+    def add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float, job_round_count: int) -> None:
         """`spent_cost` must already include the round."""
         buckets = self.buckets
         if not buckets or buckets[-1].saved_count + buckets[-1].abandoned_count == self.rounds_per_bucket:
@@ -53,7 +57,7 @@ class Timeline(msgspec.Struct):
             buckets.append(Bucket(first_round_id=body.round_id))
         bucket = buckets[-1]
         bucket.last_round_id, bucket.end_wall_time = body.round_id, wall_time
-        bucket.spent_cost = self.spent_cost
+        bucket.spent_cost, bucket.job_round_count = self.spent_cost, job_round_count
         if isinstance(body, RoundAbandoned):
             bucket.abandoned_count += 1
             bucket.last_abandon_reason = body.reason

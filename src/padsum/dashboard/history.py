@@ -31,6 +31,9 @@ class History(msgspec.Struct, frozen=True):
     rounds_per_column: int
     hospital_ids: list[int]
     columns: list[HistoryColumn]
+    changed_round_id: int
+    # Of all jobs: the saved rounds that are part of no model.
+    unapplied_round_count: int
 
 
 async def build_history(archive: Archive) -> History:
@@ -47,4 +50,7 @@ async def build_history(archive: Archive) -> History:
     states: list[tuple[JobInfo, str]] = [
         (job, "finished" if job.is_finished else job.status) for job in jobs[-MAX_JOB_COUNT:]
     ]
-    return History(states, timeline.rounds_per_bucket, hospital_ids, columns)
+    unapplied_count = sum(job.saved_round_count - job.round_count for job in jobs)
+    return History(
+        states, timeline.rounds_per_bucket, hospital_ids, columns, timeline.changed_round_id, unapplied_count
+    )

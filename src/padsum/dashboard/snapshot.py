@@ -32,6 +32,7 @@ class EvaluationPoint(msgspec.Struct, frozen=True):
     standard_error: float
     text: str
     label_texts: tuple[str, ...]
+    is_vote_only: bool
 
 
 class DashboardSnapshot(msgspec.Struct, frozen=True):
@@ -91,4 +92,5 @@ def _describe_evaluation(evaluation: Evaluation) -> EvaluationPoint:
         evaluation.standard_error,
         evaluation.format_mean_auc(),
         tuple(format_auc(label.auc, label.standard_error) for label in evaluation.labels),
+        evaluation.is_vote_only,
     )

@@ -48,7 +48,7 @@ def format_history(progress: JobProgress) -> str:
         lines.append(f"{auc}  {max(weight, 0):>9.0f}  {replace_control_characters(name)}")
     lines += [
         "",
-        f"+- is the standard error from noise. An AUC is undefined if that exceeds {MAX_STANDARD_ERROR}, or if noise",
+        f"+- is the standard error from noise. An AUC is unavailable if that exceeds {MAX_STANDARD_ERROR}, or if noise",
         "could explain the weight. A mean needs half of the labels. An AUC compares patients of the same hospital,",
         "whose weight grows with the count of its rarer class, up to a limit.",
     ]
@@ -82,7 +82,7 @@ def find_learning_problem(progress: JobProgress) -> str | None:
         evaluation is not None and (evaluation.mean_auc or 0) - 2 * evaluation.standard_error > _MAX_CHANCE_AUC
     ):
         return None
-    auc = "undefined" if evaluation is None else evaluation.format_mean_auc()
+    auc = "unavailable" if evaluation is None else evaluation.format_mean_auc()
     return f"the job may have learned nothing: its validation AUC is {auc}"
 
 
@@ -120,7 +120,7 @@ def build_curve(progress: JobProgress) -> ElementTree.Element:
 
     title = f"{progress.job.name}: mean validation AUC, with the standard error from noise"
     add_element("text", title, x=_MARGIN, y=30)
-    add_element("text", "Saved rounds", x=_WIDTH / 2, y=_HEIGHT - 12, text_anchor="middle")
+    add_element("text", "Applied rounds", x=_WIDTH / 2, y=_HEIGHT - 12, text_anchor="middle")
     for tenths in range(min_tenths, 11):
         add_line([(0, tenths / 10), (progress.job.rounds, tenths / 10)], _GRID_COLOR, 1)
         add_element("text", f"{tenths / 10:.1f}", x=_MARGIN - 8, y=get_y(tenths / 10) + 4, text_anchor="end")

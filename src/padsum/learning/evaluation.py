@@ -85,7 +85,7 @@ class Evaluation(msgspec.Struct, frozen=True):
 
 
 def format_auc(auc: float | None, standard_error: float) -> str:
-    return "undefined" if auc is None or standard_error > MAX_STANDARD_ERROR else f"{auc:.3f} +- {standard_error:.3f}"
+    return "unavailable" if auc is None or standard_error > MAX_STANDARD_ERROR else f"{auc:.3f} +- {standard_error:.3f}"
 
 
 def compute_label_results(values: NDArray[np.float64], noise_deviation: float) -> tuple[LabelResult, ...]:

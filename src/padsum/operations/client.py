@@ -296,8 +296,8 @@ class OperatorClient:
     async def get_log_position(self, index: int | None = None) -> LogPosition:
         return await self._query_log(GetLogPosition(index), LogPosition)
 
-    async def get_roster(self, job_number: int | None = None) -> Roster:
-        return await self._query_log(requests.GetRoster(job_number), Roster)
+    async def get_roster(self, entry_index: int | None = None) -> Roster:
+        return await self._query_log(requests.GetRoster(entry_index), Roster)
 
     async def get_budget_reports(self) -> dict[int, BudgetReport]:
         return await self.call_leader(requests.GetBudgetReports(), dict[int, BudgetReport])

@@ -1,9 +1,10 @@
 """Jobs, validation histories, models and aggregates, from a running federation, a backup or a hospital."""
 
+import bisect
 import contextlib
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, Ro
 from padsum.errors import ConfigError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
+from padsum.learning.report.origin import JobOrigin
 from padsum.learning.report.participation import Participation
 from padsum.learning.weights import Weights, get_weights
 from padsum.operations.backup_archive import BackupArchive
@@ -45,7 +47,7 @@ def describe_job(job: JobInfo) -> dict[str, Any]:
     """Return the fields of `job` that users see."""
     fields = msgspec.structs.asdict(job) | {"status": "finished" if job.is_finished else job.status}
     fields["number"] = job.number if job.number > 0 else None
-    return {name: value for name, value in fields.items() if not name.endswith(("_index", "_digest"))}
+    return {name: value for name, value in fields.items() if not name.endswith(("_index", "_indexes", "_digest"))}
 
 
 async def find_job_number(source: ResultSource, reference: str | None) -> int | None:
@@ -77,17 +79,45 @@ async def fetch_weights(
     return get_weights(load_model(stored.model), is_best)
 
 
-async def fetch_job_results(source: ResultSource, job_reference: str | None) -> tuple[GlobalModel, Participation]:
+class JobResults(NamedTuple):
+    model: GlobalModel
+    participation: Participation
+    origin: JobOrigin
+
+
+async def fetch_job_results(source: ResultSource, job_reference: str | None) -> JobResults:
     if not (jobs := await source.list_jobs()):
         raise NoJobError
     number = await find_job_number(source, job_reference) or jobs[-1].number
     model = load_model((await source.get_model(None, number)).model)
     # A running job may have saved rounds since the first call.
     job = next(job for job in await source.list_jobs() if job.number == number)
-    participation, before_index = Participation(model.progress), job.version_index + 1
-    round_ids = range(job.first_round_id or 0, (model.progress.last_round_id or -1) + 1)
+    rosters = [] if isinstance(source, SiteResults) else [await source.get_roster(key) for key in job.roster_indexes]
+    participation, last_wall_time = Participation(model.progress), None
+    participation.names.update({item.member_id: item.name for roster in rosters for item in roster.hospitals})
+    async for item in _iterate_applied_rounds(source, job, model.progress.last_round_id):
+        roster_count = bisect.bisect(job.roster_indexes, item.entry_index)
+        member_ids = rosters[roster_count - 1].hospital_ids if roster_count else ()
+        participation.add_round(item.round_id, item.participant_ids, member_ids)
+        last_wall_time = last_wall_time or item.wall_time
+    origin = JobOrigin(
+        federation_name=rosters[-1].federation_name if rosters else None,
+        job_number=number if number > 0 else None,
+        job_id=model.job_id,
+        status="finished" if model.is_finished else job.status,
+        start_wall_time=job.start_wall_time,
+        last_round_wall_time=last_wall_time,
+    )
+    return JobResults(model, participation, origin)
+
+
+async def _iterate_applied_rounds(
+    source: ResultSource, job: JobInfo, last_round_id: int | None
+) -> AsyncIterator[RoundInfo]:
+    """Yield the rounds of which the job's model at `last_round_id` consists, the latest first."""
+    round_ids = range(job.first_round_id or 0, (last_round_id or -1) + 1)
     later: RoundInfo | None = None
-    last_kept_index = job.version_index
+    last_kept_index, before_index = job.version_index, job.version_index + 1
     while job.round_count and round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
         for item in rounds:
             if item.restored_index and item.entry_index <= last_kept_index:
@@ -95,16 +125,13 @@ async def fetch_job_results(source: ResultSource, job_reference: str | None) -> 
             if item.entry_index <= last_kept_index and item.round_id in round_ids and item.abandon_reason is None:
                 # A probe or a rejected sum repeats the `job_round_count` of the round before it.
                 if later and (later.job_round_count is msgspec.UNSET or later.job_round_count != item.job_round_count):
-                    participation.add_round(later.round_id, later.participant_ids)
+                    yield later
                 later = item
         if rounds[-1].round_id <= round_ids.start:
             break
         before_index = rounds[-1].entry_index
     if later and later.job_round_count != 0:
-        participation.add_round(later.round_id, later.participant_ids)
-    if job.roster_index and not isinstance(source, SiteResults):
-        participation.names.update({item.member_id: item.name for item in (await source.get_roster(number)).hospitals})
-    return model, participation
+        yield later
 
 
 def serialize_aggregate(stored: StoredAggregate) -> bytes:

@@ -141,7 +141,7 @@ def test_names_stay_text_in_the_page():
     model = train_calibrated_model(name=name, labels=(name,))
     participation = Participation(model.progress)
     participation.names[0] = name
-    participation.add_round(22, [1])
+    participation.add_round(22, [1], range(2))
     page = render_page(build_job_report(model, participation)).decode()
     assert "<script" not in page
     assert all(text in page for text in ("&lt;script&gt;", "epsilon 8", "Specificity", "<svg"))
@@ -152,7 +152,7 @@ def test_report_names_the_hospitals_that_a_statistic_round_lacks():
     participation = Participation(model.progress)
     participation.names[3] = "never-connected"
     for round_id in range(1, 23):
-        participation.add_round(round_id, {10: [0, 2], 22: [1, 2]}.get(round_id, [0, 1, 2]))
+        participation.add_round(round_id, {10: [0, 2], 22: [1, 2]}.get(round_id, [0, 1, 2]), range(4))
     report = build_job_report(model, participation)
     assert [(item.kind, item.missing_hospitals[:-1]) for item in report.statistic_rounds] == [
         ("evaluation", ("hospital-1",)),

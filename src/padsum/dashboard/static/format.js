@@ -6,6 +6,14 @@ export const formatCount = (count) => count.toLocaleString("en");
 
 export const formatRange = (first, last) => (first === last ? `${first}` : `${first}–${last}`);
 
+/** Name a range of IDs. A single hospital with its own name also shows its ID, which the charts' axes use. */
+export function formatHospitals({ hospitals }, firstId, lastId = firstId) {
+  if (firstId !== lastId) return `hospitals ${formatRange(firstId, lastId)}`;
+  const defaultName = `hospital-${firstId}`;
+  const name = hospitals.find((item) => item.hospital_id === firstId)?.name ?? defaultName;
+  return name === defaultName ? name : `${name} (${firstId})`;
+}
+
 export const formatTime = (wallTimeS) => new Date(1000 * wallTimeS).toLocaleString();
 
 export function formatBytes(count) {

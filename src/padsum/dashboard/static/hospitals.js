@@ -41,7 +41,8 @@ function renderRows() {
   const filter = getElement("hospital-filter").value.trim().toLowerCase();
   const getKey = COLUMNS[view.sortColumn][1];
   const compareKeys = (a, b) => (typeof a === "string" ? collator.compare(a, b) : a - b);
-  const matches = rows.filter((row) => `${row.name} ${row.state} ${row.problem}`.toLowerCase().includes(filter));
+  const hospitalId = Number(filter.match(/^(?:hospital[- ])?(\d+)$/)?.[1]);
+  const matches = rows.filter((row) => row.hospital_id === hospitalId || `${row.name} ${row.state} ${row.problem}`.toLowerCase().includes(filter));
   const shown = matches.sort((a, b) => view.sortSign * compareKeys(getKey(a), getKey(b))).slice(0, view.rowLimit);
   const headings = COLUMNS.map(([heading], index) => {
     const order = view.sortSign > 0 ? "ascending" : "descending";

@@ -2,7 +2,7 @@
 
 import { Chart, getShade, renderLegend } from "./charts.js";
 import { createBadge, renderTable } from "./dom.js";
-import { UNKNOWN, formatCount, formatRange, formatTime } from "./format.js";
+import { UNKNOWN, formatCount, formatHospitals, formatRange, formatTime } from "./format.js";
 
 const MIN_COLUMN_COUNT = 40;
 const MAX_ROW_COUNT = 100;
@@ -36,7 +36,7 @@ function renderParticipation(status, { columns, hospital_ids, rounds_per_column 
       describeBucket(bucket),
       `${bucket.saved_count} saved, ${bucket.abandoned_count} abandoned`,
       bucket.last_abandon_reason && `last reason: ${bucket.last_abandon_reason}`,
-      group && `hospital ${formatRange(group[0], group.at(-1))}: ${countUpdates(row - 1, column)} of ${bucket.saved_count * group.length} updates`,
+      group && `${formatHospitals(status, group[0], group.at(-1))}: ${countUpdates(row - 1, column)} of ${bucket.saved_count * group.length} updates`,
     ].filter(Boolean).join("\n");
   };
   const [rowLabels, columnLabels] = [["", ...groups.map(([id]) => id)], columns.map(({ bucket }) => bucket.first_round_id)];
@@ -46,11 +46,10 @@ function renderParticipation(status, { columns, hospital_ids, rounds_per_column 
 }
 
 function renderCurves({ job, hospitals }, { columns, hospital_ids }) {
-  let savedCount = 0;
-  const rows = columns.filter(({ bucket }) => bucket.saved_count).map((column) => ({ ...column, x: (savedCount += column.bucket.saved_count) }));
+  const rows = columns.filter(({ bucket }) => bucket.saved_count).map((column) => ({ ...column, x: column.bucket.job_round_count }));
   const drawCurve = (chart, points, limit) => {
     const maxY = Math.max(limit, ...points.map((point) => point.y));
-    chart.drawCurve({ points, maxX: savedCount, minY: 0, maxY, formatY: (y) => +y.toPrecision(3) });
+    chart.drawCurve({ points, maxX: Math.max(rows.at(-1).x, 1), minY: 0, maxY, formatY: (y) => +y.toPrecision(3) });
   };
   const participants = rows.map(({ x, bucket, inclusion_counts }) => {
     const y = sumValues(inclusion_counts) / bucket.saved_count;
@@ -67,6 +66,7 @@ function renderCurves({ job, hospitals }, { columns, hospital_ids }) {
 
 function renderEvaluations({ evaluations, status: { job, is_leader } }) {
   if (!evaluations.length) return charts.auc.drawNotice(is_leader ? "no evaluation yet" : "unknown without a leader");
+  if (evaluations.at(-1).is_vote_only) return charts.auc.drawNotice("this job's evaluations are votes");
   const points = evaluations.map(({ round_count, mean_auc, standard_error, text, label_texts }) => {
     const lines = label_texts.length > 1 ? label_texts.map((auc, index) => `${job.job.labels[index]}: ${auc}`) : [];
     return { x: round_count, y: mean_auc, error: standard_error, text: [`round ${round_count}: ${text}`, ...lines].join("\n") };
@@ -86,11 +86,12 @@ export function renderJob(snapshot, jobHistory) {
     for (const id of ["rounds", "epsilon", "participants"]) charts[id].drawNotice(jobHistory ? "no round yet" : "no current history at this coordinator");
     renderLegend("rounds-legend", []);
   }
-  renderTable("jobs", ["Number", "Name", "State", "Saved rounds", "Started"], (jobHistory?.jobs ?? []).toReversed().map(([job, state]) => [
+  renderTable("jobs", ["Number", "Name", "State", "Applied rounds", "Probes and discarded sums", "Started"], (jobHistory?.jobs ?? []).toReversed().map(([job, state]) => [
     job.number,
     job.name ?? UNKNOWN,
     createJobBadge(state),
     formatCount(job.round_count) + (job.planned_round_count ? ` of ${formatCount(job.planned_round_count)}` : ""),
+    formatCount(job.saved_round_count - job.round_count),
     formatTime(job.start_wall_time),
   ]));
 }

@@ -2,16 +2,15 @@
 
 import { Chart, getShade, renderLegend } from "./charts.js";
 import { getElement, renderTable } from "./dom.js";
-import { formatBytes, formatRange } from "./format.js";
+import { formatBytes, formatHospitals } from "./format.js";
 
 // A few links with much more key than the rest do not set the scale.
 const SCALE_QUANTILE = 0.95;
 const chart = new Chart("links");
 
 export function renderLinks({ links, status }) {
-  const names = new Map(status.hospitals.map((item) => [item.hospital_id, item.name]));
   renderTable("slowest-links", ["Link", "Rate", "Stock"], (links?.slowest_links ?? []).map((item) => [
-    item.link.map((id) => names.get(id)).join(" ↔ "), `${formatBytes(item.rate_bytes_per_s)}/s`, formatBytes(item.stock_bytes),
+    item.link.map((id) => formatHospitals(status, id)).join(" ↔ "), `${formatBytes(item.rate_bytes_per_s)}/s`, formatBytes(item.stock_bytes),
   ]));
   if (!links) {
     chart.drawNotice("unknown without a leader");
@@ -27,10 +26,7 @@ export function renderLinks({ links, status }) {
     if (!linkCount) return row === column ? null : ["empty"];
     return deadCount ? ["critical", 0.4 + (0.6 * deadCount) / linkCount] : getShade(links[measure][row][column] / (maximum || 1));
   };
-  const formatGroup = ([firstId, lastId]) => {
-    const hospital = firstId === lastId && status.hospitals.find((item) => item.hospital_id === firstId);
-    return hospital ? hospital.name : `hospitals ${formatRange(firstId, lastId)}`;
-  };
+  const formatGroup = (range) => formatHospitals(status, ...range);
   const describeCell = (row, column) => {
     const [linkCount, deadCount] = [links.link_counts[row][column], links.dead_counts[row][column]];
     const supply = `${formatBytes(links.stock_bytes[row][column])}, ${formatBytes(links.rates_bytes_per_s[row][column])}/s`;

@@ -76,28 +76,35 @@ function renderReplicas({ status, coordinator_id, dashboards }, isStale) {
   }));
 }
 
+/** Return the value and the detail of the AUC figure. */
+function describeEvaluation(evaluation) {
+  if (!evaluation) return [UNKNOWN, "no evaluation yet"];
+  const [text, round] = [evaluation.text.replace("+-", "±"), `at round ${formatCount(evaluation.round_count)}`];
+  if (evaluation.is_vote_only) return [UNKNOWN, `${text} ${round}`];
+  if (evaluation.mean_auc === null) return [UNKNOWN, `too noisy or too few patients ${round}`];
+  const [auc, labelCount] = text.split(" over ");
+  return [auc, labelCount ? `${round}, over ${labelCount}` : round];
+}
+
 function listJobFigures({ status, job_state, evaluations }) {
   const [{ job }, latest] = [status, evaluations.at(-1)];
   const reason = status.is_leader ? "no job" : "unknown without a leader";
   if (!job) return ["Job", "Validation AUC", "Privacy spent (ε)"].map((name) => [name, UNKNOWN, reason]);
   const { name, rounds, privacy } = job.job;
-  const [auc, labelCount] = latest?.text.replace("+-", "±").split(" over ") ?? [UNKNOWN];
-  const aucDetail = latest?.mean_auc === null
-    ? `too noisy or too few patients at round ${formatCount(latest.round_count)}`
-    : latest && `at round ${formatCount(latest.round_count)}${labelCount ? `, over ${labelCount}` : ""}`;
   const unit = job.has_record_level_rounds ? "record" : "patient";
   return [
     ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
-    ["Validation AUC", auc, aucDetail ?? "no evaluation yet"],
+    ["Validation AUC", ...describeEvaluation(latest)],
     privacy.enabled
       ? ["Privacy spent (ε)", `${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
       : ["Privacy spent (ε)", status.closed_round_count ? "unlimited" : "none", "differential privacy is off"],
   ];
 }
 
-/** The rates cover the latest columns of the history, and the time since the last saved round. */
+/** The rates cover the latest columns since the job's last pause or update, and the time since the last saved round. */
 function listRateFigures({ status, job_state }, jobHistory) {
-  const [first, ...columns] = (jobHistory?.columns ?? []).slice(-RATE_COLUMN_COUNT - 1);
+  const recentColumns = jobHistory?.columns.filter(({ bucket }) => bucket.last_round_id > jobHistory.changed_round_id) ?? [];
+  const [first, ...columns] = recentColumns.slice(-RATE_COLUMN_COUNT - 1);
   const durationS = columns.length && columns.at(-1).bucket.end_wall_time - first.bucket.end_wall_time;
   const isKnown = status.is_leader && job_state === "running" && durationS > 0;
   const elapsedS = Math.max(durationS, (durationS * (columns.length - 1)) / columns.length + (status.version_age_s ?? 0));
@@ -118,10 +125,12 @@ export function renderFigures(snapshot, jobHistory) {
   const deviceKey = ["discarded", "buffered"].filter((name) => status[`${name}_key_bytes`])
     .map((name) => ` · ${formatBytes(status[`${name}_key_bytes`])} ${name}`).join("");
   const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
+  const unappliedCount = jobHistory?.unapplied_round_count;
+  const unapplied = unappliedCount ? `${formatCount(unappliedCount)} of them probes or discarded · ` : "";
   const figures = [
     ...listJobFigures(snapshot),
     ["Hospitals available", status.is_leader ? `${available_ids.length} of ${status.hospitals.length}` : UNKNOWN, `a round needs ${policy.min_participants}`],
-    ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${formatCount(status.abandoned_round_count)} abandoned${age}`],
+    ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${unapplied}${formatCount(status.abandoned_round_count)} abandoned${age}`],
     ...listRateFigures(snapshot, jobHistory),
     ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
     ["Key per update, all jobs", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],

@@ -34,10 +34,9 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.report.page import build_job_report
-from padsum.learning.report.participation import Participation
 from padsum.learning.trainer import TrainerError
 from padsum.operations.client import OperatorClient
-from padsum.operations.results import fetch_job_results
+from padsum.operations.results import JobResults, fetch_job_results
 from padsum.replication.etcd.installation import provide_etcd
 
 DATA_DIRECTORY_NAME = "data"
@@ -210,7 +209,7 @@ async def _train_model(
     return status, model, time.monotonic() - started_at
 
 
-async def _fetch_job_results(cluster: LocalCluster) -> tuple[GlobalModel, Participation]:
+async def _fetch_job_results(cluster: LocalCluster) -> JobResults:
     async with OperatorClient(cluster.load_operator_config()) as client:
         return await fetch_job_results(client, None)
 
@@ -227,4 +226,4 @@ def _describe_report(report: DemoReport, output_directory: Path, display: Displa
 
 
 def _format_auc(auc: float | None) -> str:
-    return "undefined" if auc is None else f"{auc:.3f}"
+    return "unavailable" if auc is None else f"{auc:.3f}"

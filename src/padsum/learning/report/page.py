@@ -18,6 +18,7 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
 from padsum.learning.report.markup import add_element, add_table
+from padsum.learning.report.origin import JobOrigin
 from padsum.learning.report.participation import HospitalParticipation, Participation, StatisticRound
 from padsum.learning.report.plots import add_reliability_diagram, add_roc_curve
 
@@ -65,6 +66,7 @@ class Report(msgspec.Struct, frozen=True):
     statistic_rounds: tuple[StatisticRound, ...] = ()
     feature_statistic: str = ""
     learning_problem: str | None = None
+    origin: JobOrigin | None = None
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -77,7 +79,9 @@ def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -
     return dict(zip(labels, compute_federated_metrics(final, prevalences), strict=True))
 
 
-def build_job_report(model: GlobalModel, participation: Participation, prevalence: Prevalence = None) -> Report:
+def build_job_report(
+    model: GlobalModel, participation: Participation, origin: JobOrigin | None = None, prevalence: Prevalence = None
+) -> Report:
     progress, final = model.progress, model.progress.final_evaluation
     return Report(
         progress.effective_job,
@@ -88,6 +92,7 @@ def build_job_report(model: GlobalModel, participation: Participation, prevalenc
         statistic_rounds=participation.list_statistic_rounds(),
         feature_statistic=progress.describe_statistic(),
         learning_problem=find_learning_problem(progress),
+        origin=origin,
     )
 
 
@@ -100,7 +105,12 @@ def render_page(report: Report) -> bytes:
     add_element(head, "title", f"padsum report: {job.name}")
     add_element(head, "style", _STYLE)
     add_element(body, "h1", job.name)
-    add_element(body, "p", f"The model after {report.round_count} of {job.rounds} rounds. Not for clinical use.")
+    if report.origin is not None and progress is not None:
+        fields = report.origin.format_fields()
+        add_table(body, list(fields), [list(fields.values())])
+        add_element(add_element(body, "p"), "strong", report.origin.describe_status(progress.round_count, job.rounds))
+    text = f"This report describes the model after {report.round_count} of {job.rounds} rounds. Not for clinical use."
+    add_element(body, "p", text)
     if report.learning_problem:
         add_element(add_element(body, "p"), "strong", f"Warning: {report.learning_problem}.")
     if progress is not None:
@@ -124,17 +134,34 @@ def render_page(report: Report) -> bytes:
             add_element(body, "p", f"Features: {report.feature_statistic}.")
         add_element(body, "h2", "Privacy")
         add_element(body, "p", _describe_privacy(progress))
-        add_element(body, "h2", "Participation")
-        rows = [(item.name, item.round_count, "yes" if item.is_in_test else "no") for item in report.hospitals]
-        add_table(body, ["Hospital", f"Rounds, of {progress.round_count}", "In the test round"], rows)
-        round_rows = [
-            (item.kind, item.round_id, ", ".join(item.missing_hospitals) or "none") for item in report.statistic_rounds
-        ]
-        add_table(body, ["Statistic round", "Round ID", "Missing hospitals"], round_rows)
+        _add_participation(body, report)
     add_element(body, "h2", "Settings")
     settings = {key: value for key, value in msgspec.to_builtins(job).items() if value is not None and key != "tensors"}
     add_table(body, ["Key", "Value"], [(key, msgspec.json.encode(value).decode()) for key, value in settings.items()])
+    if progress is not None and not progress.is_replay_only and job.balances_classes:
+        add_element(body, "p", "This job takes no gradient steps, and ignores optimizer, learning_rate and clip_norm.")
     return b"<!doctype html>\n" + bytes(ElementTree.tostring(root, encoding="utf-8", method="html"))
+
+
+def _add_participation(body: Element, report: Report) -> None:
+    add_element(body, "h2", "Participation")
+    headings = ["ID", "Hospital", "Rounds, of those as a member"]
+    if any(item.is_in_test for item in report.hospitals):
+        headings.append("In the test round")
+    rows = [
+        (
+            item.hospital_id,
+            item.name,
+            f"{item.round_count} of {item.member_round_count}",
+            "yes" if item.is_in_test else "no",
+        )
+        for item in report.hospitals
+    ]
+    add_table(body, headings, [row[: len(headings)] for row in rows])
+    if round_rows := [
+        (item.kind, item.round_id, ", ".join(item.missing_hospitals) or "none") for item in report.statistic_rounds
+    ]:
+        add_table(body, ["Statistic round", "Round ID", "Missing members"], round_rows)
 
 
 def _add_federated_results(body: Element, progress: JobProgress, report: Report) -> None:
@@ -157,7 +184,8 @@ def _add_federated_results(body: Element, progress: JobProgress, report: Report)
     text += _BALANCED_WEIGHTING if final.test.is_balanced else _FORMAT2_WEIGHTING
     text += (
         "A patient's images together count once. The 95% intervals cover the noise and the sampling of patients at "
-        "these hospitals, not the choice of hospitals. The federation measures no prevalence: unless "
+        "these hospitals, not the choice of hospitals. A ROC curve is a smooth fit to the noisy sum, with the measured "
+        "AUC as its area; its points are measured separately. The federation measures no prevalence: unless "
         f"`padsum report --prevalence` states one, {NEUTRAL_PREVALENCE} is assumed."
     )
     add_element(body, "p", text)

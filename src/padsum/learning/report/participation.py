@@ -1,7 +1,7 @@
 """Which hospitals took part in a job's rounds."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -9,49 +9,63 @@ from padsum.learning.progress import JobProgress, RoundKind
 
 
 class HospitalParticipation(msgspec.Struct, frozen=True):
+    """The hospital is in `round_count` of the `member_round_count` rounds whose roster has it."""
+
     name: str
     round_count: int
     is_in_test: bool
+    hospital_id: int
+    member_round_count: int
 
 
 class StatisticRound(msgspec.Struct, frozen=True):
+    """`missing_hospitals` were members during the round."""
+
     kind: RoundKind
     round_id: int
     missing_hospitals: tuple[str, ...]
 
 
 class Participation:
-    """Collects the lists of a job's saved rounds. `names` has every known hospital, by ID."""
+    """Collects the lists of a job's applied rounds. `names` has every member during the job, by ID."""
 
     def __init__(self, progress: JobProgress) -> None:
         self.names: dict[int, str] = {}
         self._round_counts: Counter[int] = Counter()
+        self._missed_counts: Counter[int] = Counter()
         self._kinds: dict[int | None, RoundKind] = {item.round_id: "evaluation" for item in progress.evaluations}
         if (origin := progress.statistic) is not None and origin.job_id == progress.job_id:
             self._kinds[origin.round_id] = "centering"
         if final := progress.final_evaluation:
             self._kinds[final.validation.round_id] = "calibration"
             self._kinds[final.test.round_id if final.test else None] = "test"
-        self._statistic_lists: dict[int, frozenset[int]] = {}
+        # By the ID of a statistic round.
+        self._missing_ids: dict[int, list[int]] = {}
+        self._test_ids: frozenset[int] = frozenset()
 
-    def add_round(self, round_id: int, participant_ids: Sequence[int]) -> None:
+    def add_round(self, round_id: int, participant_ids: Sequence[int], member_ids: Collection[int]) -> None:
+        missing_ids = sorted(set(member_ids).difference(participant_ids))
         self._round_counts.update(participant_ids)
+        self._missed_counts.update(missing_ids)
         if round_id in self._kinds:
-            self._statistic_lists[round_id] = frozenset(participant_ids)
+            self._missing_ids[round_id] = missing_ids
+        if self._kinds.get(round_id) == "test":
+            self._test_ids = frozenset(participant_ids)
 
     def list_hospitals(self) -> tuple[HospitalParticipation, ...]:
-        test_lists = [ids for round_id, ids in self._statistic_lists.items() if self._kinds[round_id] == "test"]
+        member_counts = self._round_counts + self._missed_counts
         return tuple(
-            HospitalParticipation(name, self._round_counts[key], any(key in ids for ids in test_lists))
-            for key, name in self._list_names()
+            HospitalParticipation(
+                self._get_name(key), self._round_counts[key], key in self._test_ids, key, member_counts[key]
+            )
+            for key in sorted({*member_counts, *self.names})
         )
 
     def list_statistic_rounds(self) -> tuple[StatisticRound, ...]:
-        names = self._list_names()
         return tuple(
-            StatisticRound(self._kinds[round_id], round_id, tuple(name for key, name in names if key not in ids))
-            for round_id, ids in sorted(self._statistic_lists.items())
+            StatisticRound(self._kinds[round_id], round_id, tuple(map(self._get_name, missing_ids)))
+            for round_id, missing_ids in sorted(self._missing_ids.items())
         )
 
-    def _list_names(self) -> list[tuple[int, str]]:
-        return sorted(({key: f"hospital-{key}" for key in self._round_counts} | self.names).items())
+    def _get_name(self, hospital_id: int) -> str:
+        return self.names.get(hospital_id, f"hospital-{hospital_id}")
