@@ -1,8 +1,5 @@
 """Sizes, lists and untrusted text in messages for operators."""
 
-import os
-import socket
-import ssl
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 
@@ -25,24 +22,6 @@ def format_ids(noun: str, ids: Iterable[int], max_count: int = MAX_NAMED_COUNT) 
     """Return, for example, "hospitals 1, 2 and 7 more"."""
     ordered = sorted(ids)
     return f"{noun}{'s' if len(ordered) > 1 else ''} {format_names(ordered, len(ordered), max_count)}"
-
-
-def describe_error(error: BaseException) -> str:
-    """Return the cause of a failed system or network call, without Python's class names and error numbers."""
-    if isinstance(error, ssl.SSLError) and (reason := getattr(error, "reason", None)):
-        details = ["TLS error", reason.lower().replace("_", " "), getattr(error, "verify_message", "")]
-        return ": ".join(filter(None, details))
-    if isinstance(error, ssl.SSLError | socket.gaierror):
-        # Their numbers are no errno values.
-        return error.strerror or str(error)
-    if isinstance(error, ConnectionRefusedError):
-        return "connection refused"
-    if isinstance(error, OSError) and error.errno:
-        # asyncio replaces the `strerror` of a failed connection with this text and the address.
-        is_replaced = not error.strerror or error.strerror.startswith("Connect call failed")
-        cause = os.strerror(error.errno) if is_replaced else str(error.strerror)
-        return cause + (f": {error.filename}" if error.filename else "")
-    return str(error) or ("timed out" if isinstance(error, TimeoutError) else "closed by the peer")
 
 
 def replace_control_characters(text: str) -> str:

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
-from padsum.formatting import describe_error
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
 from padsum.hospital.model_store import write_model
 from padsum.hospital.monitoring import serve_monitoring
@@ -42,6 +41,7 @@ from padsum.protocol.operators import get_common_name
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 from padsum.storage import encode_with_checksum, write_durably
+from padsum.system_errors import describe_error
 from padsum.tasks import wait_for_event
 
 # The status shows only stored versions, so fast rounds need not write the model each time.

@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 import aiohttp
 
 from padsum.clock import get_monotonic_time
-from padsum.formatting import describe_error
 from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
+from padsum.system_errors import describe_error
 from padsum.transport.http_client import create_connector
 from padsum.transport.proxy import find_proxy
 from padsum.transport.tcp_counters import read_received_bytes

@@ -18,7 +18,6 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
-from padsum.formatting import describe_error
 from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
@@ -32,6 +31,7 @@ from padsum.replication.segments import (
     read_frames,
 )
 from padsum.storage import FileReadError, list_directory, path_exists, read_if_exists, remove_temporary_files
+from padsum.system_errors import describe_error
 from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol, cast
 
 from padsum.errors import PadsumError
-from padsum.formatting import describe_error
+from padsum.system_errors import describe_error
 from padsum.transport.candidates import dial_candidates
 from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
 from padsum.transport.proxy import find_proxy, open_tunnel

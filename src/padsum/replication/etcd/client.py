@@ -11,8 +11,8 @@ from typing import Any
 import aiohttp
 from msgspec import Struct
 
-from padsum.formatting import describe_error
 from padsum.replication.errors import EtcdError
+from padsum.system_errors import describe_error
 
 REQUEST_TIMEOUT_S = 3.0
 Json = dict[str, Any]
