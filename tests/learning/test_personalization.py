@@ -52,11 +52,12 @@ def test_copies_of_an_image_and_the_test_split_change_nothing():
     np.testing.assert_allclose(first, second, atol=1e-3)
 
 
-def test_site_without_a_positive_case_is_refused():
+def test_site_without_a_positive_case_keeps_the_federated_model():
     dataset = build_dataset(10, 2)
     dataset.train.labels[:] = dataset.validation.labels[:] = 0
-    with pytest.raises(DataError, match="no label has both"):
-        personalize_weights(RANDOM_WEIGHTS, dataset)
+    result = personalize_weights(GOOD_WEIGHTS, dataset)
+    assert measure_aucs(result.adapted) == pytest.approx(measure_aucs(GOOD_WEIGHTS), abs=1e-4)
+    assert measure_aucs(result.local).tolist() == [0.5, 0.5]
 
 
 def test_plugin_model_is_refused():

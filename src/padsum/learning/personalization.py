@@ -99,11 +99,9 @@ def personalize_weights(federated: Weights, dataset: Dataset) -> Personalization
         for index in indexes:
             local_fits[index] = _LabelFit(group_inputs, labels[mask, index], np.zeros(head.center_count))
             adapted_fits[index] = _LabelFit(group_inputs, labels[mask, index], prior[index, :-1])
-    if not local_fits:
-        raise DataError("no label has both a positive and a negative case in the train and validation splits")
 
     def build_weights(fits: dict[int, _LabelFit], weights: Values) -> Weights:
-        posteriors = _compute_posteriors(np.array([fit.log_likelihoods for fit in fits.values()]))
+        posteriors = _compute_posteriors(np.array([fit.log_likelihoods for fit in fits.values()])) if fits else ()
         for (index, fit), posterior in zip(fits.items(), posteriors, strict=True):
             weights[index] = fit.compute_weights(posterior)
         parameters = np.concatenate([center, head.expand_linear_weights(weights)])
