@@ -37,15 +37,6 @@ def test_job_trains_on_standard_only_key_servers(tmp_path):
             ),
             "the key totals add up",
         )
-        print(
-            "DBG",
-            status.used_key_bytes,
-            status.drawn_key_bytes,
-            status.discarded_key_bytes,
-            status.buffered_key_bytes,
-            count_delivered_bytes(cluster),
-            run_padsum("status", cluster.directory),
-        )
         assert status.discarded_key_bytes > status.used_key_bytes / status.saved_round_count
     # A snapshot of a hospital's memory holds its buffered key, so none of that may outlast a session.
     events = read_draws(cluster, "hospital")

@@ -199,6 +199,14 @@ def test_simulation_catches_planted_bug(monkeypatch, name):
     pytest.fail(f"no seed violates {bug.promise}; other violations: {violations[:5]}")
 
 
+@pytest.mark.timeout(1800)  # About one seed in 14 exposes the bug, and each takes 6 CPU-seconds.
+def test_random_old_disks_expose_a_joiner_that_drops_its_work(monkeypatch):
+    plant_wrappers(monkeypatch, REPLICA_BUGS["joiner_drops_its_work"])
+    with pytest.raises(ViolationError, match="a replica drops the committed"):
+        for seed in range(MAX_SEED_COUNT):
+            OldDisks(Simulation(seed)).run(OldDisks.run_random_episodes)
+
+
 def test_returning_intact_disk_exposes_a_joiner_that_drops_its_work(monkeypatch):
     plant_wrappers(monkeypatch, REPLICA_BUGS["joiner_drops_its_work"])
     with pytest.raises(ViolationError, match="a replica drops the committed"):

@@ -5,7 +5,7 @@ import pytest
 from padsum.keys.client import KeyClient
 from tests.simulation.devices import DeviceService
 from tests.simulation.loop import ViolationError
-from tests.simulation.recovery import MIN_RATE_SHARE, RecoverySimulation
+from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
 from tests.simulation.test_sequences import run_until
 from tests.support.planting import plant_wrappers, return_constant
@@ -80,10 +80,8 @@ class HungLeaderSimulation(SmallRecoverySimulation):
         next(machine for machine in self.coordinators if machine.term).disk.is_hung = True
 
 
-@pytest.mark.parametrize(("seed", "min_rate_share"), [(0, MIN_RATE_SHARE), (13, 2 / 3)])
-def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(monkeypatch, seed, min_rate_share):
-    """A change of leader costs the buffered key. If it falls into the measurement, two thirds of the rate remain."""
-    monkeypatch.setattr("tests.simulation.recovery.MIN_RATE_SHARE", min_rate_share)
+@pytest.mark.parametrize("seed", [0, 13])
+def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(seed):
     traits = {"profile": "unpaced", "spare_count": 0, "has_devices": True, "lasting_kind": "hung_coordinator_disk"}
     assert HungLeaderSimulation(seed, **traits).run().counts["saved_rounds"] > 10
 
