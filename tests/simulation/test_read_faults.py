@@ -59,9 +59,14 @@ def test_simulation_catches_a_read_error_that_counts_as_an_empty_log(monkeypatch
             return read_if_exists(*arguments)
 
     plant_wrappers(monkeypatch, {"replication.segments.read_if_exists": ignore_error})
-    with pytest.raises(ViolationError, match="is overwritten, and not kept aside"):
-        for seed in range(MAX_SEED_COUNT):
+    for seed in range(MAX_SEED_COUNT):
+        try:
             Simulation(seed, fault_kinds=("read_faults_at_start",)).run()
+        except ViolationError as violation:
+            # The planted bug can also crash a daemon, which does not show that the checker notices a loss.
+            if "is overwritten, and not kept aside" in str(violation):
+                return
+    pytest.fail(f"none of MAX_SEED_COUNT={MAX_SEED_COUNT} seeds reports an overwritten log")
 
 
 def reconnect_hospital(simulation, break_reads):

@@ -181,13 +181,25 @@ class PeerSet:
         return await fetch_blob(self.iterate_sources([peer.replica_id for peer in self.get_live_peers()]), digest)
 
     def iterate_sources(self, replica_ids: Iterable[int]) -> Iterator[Source]:
-        """Yield each peer as a source that fails while its disk is late, then those that did, without that limit."""
+        """Yield each peer as a source that fails while its disk is late, then those that did, without that limit.
+
+        Peers that have become live meanwhile precede that unlimited wait. After a start, only one may be known.
+        """
         sources = [
-            _PromptSource(self.by_id[key], partial(self._describe_late_read, key))
+            self._create_source(key)
             for key in sorted(replica_ids, key=lambda key: self._describe_late_read(key) is not None)
         ]
         yield from sources
+        if any(source.was_late for source in sources):
+            asked_peers = [source.peer for source in sources]
+            sources += [
+                self._create_source(peer.replica_id) for peer in self.get_live_peers() if peer not in asked_peers
+            ]
+            yield from sources[len(asked_peers) :]
         yield from (source.peer for source in sources if source.was_late)
+
+    def _create_source(self, replica_id: int) -> _PromptSource:
+        return _PromptSource(self.by_id[replica_id], partial(self._describe_late_read, replica_id))
 
     def _describe_late_read(self, replica_id: int) -> str | None:
         heartbeat = self.heartbeats.get(replica_id)
