@@ -101,6 +101,19 @@ def test_follower_that_stores_nothing_for_an_unknown_cause_is_named_until_it_has
     create_simulations("striped", 1)[0].run(run_faults)
 
 
+def test_follower_that_cannot_read_its_disk_is_named_in_every_status():
+    def run_faults(simulation):
+        leader, _, follower = run_until_healthy(simulation)
+        simulation.faults.add_read_fault(follower, 20.0, is_hung=False)
+        run_until(simulation, lambda: list_causes(simulation, leader, follower), 10.0)
+        for _ in range(10):
+            simulation.timeline.run_until(simulation.timeline.now + 0.7)
+            assert list_causes(simulation, leader, follower)
+            assert "Input/output error" in str(read_status(simulation, leader).health.problems)
+
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
 def lose_checkpoint_everywhere(simulation):
     """Restart all coordinators without their last checkpoint. Return its digest, file name and content."""
     machines = run_until_healthy(simulation)

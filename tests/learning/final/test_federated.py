@@ -61,9 +61,9 @@ def test_whole_jobs_show_their_auc_and_lose_none_to_calibration(job_outcomes):
     for outcome in job_outcomes:
         auc, estimate = outcome.figures["auc"]
         assert estimate.value == pytest.approx(auc, abs=0.06)
-        assert estimate.high - estimate.low <= 0.11
+        assert estimate.high - estimate.low <= 0.09
         assert outcome.auc_loss == 0
-    assert summarize_outcomes(job_outcomes)["auc"][2] <= 0.09
+    assert summarize_outcomes(job_outcomes)["auc"][2] <= 0.085
 
 
 def test_sensitive_threshold_is_never_less_sensitive_than_the_balanced_one():

@@ -93,7 +93,7 @@ def test_worse_version_is_rejected_only_if_the_validation_splits_resolve_the_dif
     generator = np.random.default_rng(0)
     progresses = [evaluate_versions([(weight, 0.9), (weight, 0.83)], generator).progress for _ in range(20)]
     rejected_share = np.mean([item.best_evaluation == item.evaluations[0] for item in progresses])
-    assert rejected_share > 0.6 if is_resolved else rejected_share < 0.4
+    assert rejected_share > 0.8 if is_resolved else rejected_share < 0.4
 
 
 @pytest.mark.parametrize(

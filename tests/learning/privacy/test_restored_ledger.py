@@ -55,18 +55,18 @@ def run_rounds(budget, log, model, round_count):
 @pytest.mark.parametrize("is_old", [False, True])
 def test_lost_or_old_ledger_is_restored_from_the_log(tmp_path, caplog, is_old):
     budget, log, copies = start_process(tmp_path), CostLog(), []
-    for round_count in (10, 10, 10, 5):
+    for is_last in (False, False, False, True):
         model = log.start_job(build_job(rounds=10))
-        model = run_rounds(log.start_session(budget), log, model, round_count)
+        model = run_rounds(log.start_session(budget), log, model, 5)
+        while not (is_last or model.is_finished):
+            model = run_rounds(budget, log, model, 1)
         copies.append((tmp_path / LEDGER_NAME).read_bytes())
     (tmp_path / LEDGER_NAME).unlink()
     if is_old:
         (tmp_path / LEDGER_NAME).write_bytes(copies[0])
     assert "ledger lacks" not in caplog.text
     restarted = log.start_session(start_process(tmp_path))
-    assert restarted.ledger.get_lifetime_cost() == pytest.approx(
-        budget.ledger.get_lifetime_cost(), rel=1e-2 * is_old + 1e-9
-    )
+    assert restarted.ledger.get_lifetime_cost() == pytest.approx(budget.ledger.get_lifetime_cost(), rel=1e-9)
     assert restarted.ledger.get_lifetime_cost() >= budget.ledger.get_lifetime_cost() * (1 - 1e-12)
     assert "ledger lacks" in caplog.text
     assert charge_upload(restarted, model) == pytest.approx(charge_upload(budget, model))
