@@ -11,7 +11,9 @@ from padsum.launcher.demo import training
 async def test_pause_does_not_count_as_a_stall(monkeypatch, job_status, expected_poll_count):
     polls = []
     statuses = [
-        SimpleNamespace(job_status=name, is_job_finished=False, saved_round_count=0, hospitals=(), waiting_for="")
+        SimpleNamespace(
+            job=None, job_status=name, is_job_finished=False, saved_round_count=0, hospitals=(), waiting_for=""
+        )
         for name in [job_status] * 5 + ["running"]
     ]
     monkeypatch.setattr(training, "time", SimpleNamespace(monotonic=lambda: 1000.0 * len(polls)))

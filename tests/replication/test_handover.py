@@ -196,7 +196,7 @@ async def test_requested_restart_waits_until_a_voter_that_has_just_failed_is_exc
 async def test_rolling_restart_lets_the_leaders_rounds_end_before_it_asks_for_the_restart(cluster, monkeypatch):
     """The restart itself waits for them only as long as a supervisor would."""
 
-    async def restart_coordinator(client, replica_id, incarnation):
+    async def restart_coordinator(client, replica_id, *_):
         is_leader_flags.append(replica_id == cluster.replicas[replica_id].leader_id)
         return await client.get_replica_statuses()
 
