@@ -22,6 +22,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [overlapping-rounds](decisions/overlapping-rounds.md) | When overlap helps, and when it harms |
 | | [linear-control](decisions/linear-control.md) | A nonce commitment and MACs instead of signatures |
 | | [data-path](decisions/data-path.md) | Aggregators on many machines |
+| | [fixed-uploads](decisions/fixed-uploads.md), [job-state](decisions/job-state.md) | An upload is fixed before its pads; state per job and the replay window |
 | Scheduling | [striped-scheduling](decisions/striped-scheduling.md) | Holders and skips on uneven links |
 | | [spares](decisions/spares.md) | How many spare holders |
 | | [readiness](decisions/readiness.md) | Waiting for hospitals before a round |
@@ -58,6 +59,10 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [class-contrast](decisions/class-contrast.md) | Hiding a case mix from forged models, and the estimates that remain |
 | | [centering-probe](decisions/centering-probe.md), [constant-rate](decisions/constant-rate.md) | A probe before centering; the step under the hospital bound |
 | | [label-policy](decisions/label-policy.md) | Labels that mean the same at every site |
+| | [whitened-head](decisions/whitened-head.md), [feature-statistic](decisions/feature-statistic.md), [personalization](decisions/personalization.md) | A model that is better than training alone |
+| | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
+| | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
+| | [image-integrity](decisions/image-integrity.md) | Strict decoders and exact sizes instead of guesses from pixels |
 | Operations | [certificates-and-membership](decisions/certificates-and-membership.md) | Identities, the roster, renewal |
 | | [local-launcher](decisions/local-launcher.md) | No orphans and no port races |
 | | [interrupted-maintenance](decisions/interrupted-maintenance.md), [revocation-and-joining](decisions/revocation-and-joining.md) | Commands that apply completely or not at all; keys |
@@ -65,6 +70,9 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [released-formats](decisions/released-formats.md) | Fixtures of the release, and installation |
 | | [staged-upgrade](decisions/staged-upgrade.md), [signed-addresses](decisions/signed-addresses.md) | Servers first; addresses in the roster |
 | | [recovery-and-retention](decisions/recovery-and-retention.md), [status-gaps](decisions/status-gaps.md) | What `recover` and `prune` keep; what the status missed |
+| | [one-live-format](decisions/one-live-format.md) | Hashes of stored bytes, frozen model formats, and no downgrade |
+| | [read-errors](decisions/read-errors.md), [replica-lag](decisions/replica-lag.md), [unverified-logs](decisions/unverified-logs.md) | Failed reads; health by progress; hospitals compare each generation's log |
+| | [declared-key-facts](decisions/declared-key-facts.md), [hubs-in-the-roster](decisions/hubs-in-the-roster.md) | Swap, key age and hubs are stated, not assumed |
 | Evidence | [fault-injection](decisions/fault-injection.md), [history-checker](decisions/history-checker.md) | The benchmark and its check |
 | | [simulation](decisions/simulation.md) | The daemons on virtual time, and the faults that it found |
 | | [separate-machines](decisions/separate-machines.md), [soak](decisions/soak.md) | Real power loss, and hours of rounds |

@@ -1,6 +1,5 @@
 """What an operator signs to start or change a job."""
 
-from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -22,10 +21,6 @@ class ParticipationCosts(msgspec.Struct, frozen=True):
 
     unlisted_cost: Amount
     listed_costs: dict[int, Amount] = {}
-
-    def get_hospital_cost(self, hospital_ids: Iterable[int]) -> float:
-        """`hospital_ids` are all that one site may have had."""
-        return self.unlisted_cost + sum(self.listed_costs.get(key, 0.0) for key in hospital_ids)
 
     def add_rounds(self, cost: float, unlisted_count: int, participant_ids: tuple[int, ...]) -> "ParticipationCosts":
         changed_costs = {key: self.listed_costs.get(key, 0.0) + cost for key in sorted(participant_ids)}
