@@ -53,16 +53,20 @@ def convert_read_error(path: Path, error: OSError) -> PadsumError:
 
 
 @contextmanager
-def _allow_absence(path: Path) -> Iterator[None]:
-    """Leave the block if `path` does not exist, and raise any other OSError as a FileReadError."""
+def name_read_errors(path: Path) -> Iterator[None]:
+    """Raise any OSError but the absence of `path` as a FileReadError. That of a failed `read` call names no file."""
     try:
         yield
-    except (FileNotFoundError, NotADirectoryError):
-        pass
-    except FileReadError:
+    except (FileNotFoundError, NotADirectoryError, FileReadError):
         raise
     except OSError as error:
         raise FileReadError(path, error) from error
+
+
+@contextmanager
+def _allow_absence(path: Path) -> Iterator[None]:
+    with suppress(FileNotFoundError, NotADirectoryError), name_read_errors(path):
+        yield
 
 
 def read_if_exists(path: Path, read_file: Callable[[Path], bytes] | None = None) -> bytes | None:

@@ -24,13 +24,13 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:
 
 @contextlib.contextmanager
 def unwrap_task_errors() -> Iterator[None]:
-    """Raise the first PadsumError of a task group by itself, so that the user gets its message and exit code."""
+    """Raise the first PadsumError or OSError of a task group by itself, for its message and exit code."""
     try:
         yield
     except BaseExceptionGroup as group:
         # Not `except*`, which on Python before 3.11.4 wraps the error that it raises in another group.
         error: BaseException | None
-        error, others = group.split(PadsumError)
+        error, others = group.split((PadsumError, OSError))
         if error is None or others is not None:
             raise
         while isinstance(error, BaseExceptionGroup):

@@ -15,7 +15,14 @@ from pathlib import Path
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
-from padsum.storage import create_directory, list_directory, read_if_exists, remove_temporary_files, write_durably
+from padsum.storage import (
+    create_directory,
+    list_directory,
+    name_read_errors,
+    read_if_exists,
+    remove_temporary_files,
+    write_durably,
+)
 
 MODEL_DIRECTORY_NAME = "models"
 _FILE_NAME_PATTERN = re.compile(r"([0-9]+)-[0-9]+-([0-9a-f]+)\.model")
@@ -48,7 +55,7 @@ def list_replaced_paths(model_path: Path) -> list[Path]:
 
 
 def read_model(model_path: Path) -> bytes:
-    with model_path.open("rb") as file:
+    with name_read_errors(model_path), model_path.open("rb") as file:
         digest, content = file.read(hashlib.sha256().digest_size), file.read()
     if hashlib.sha256(content).digest() != digest:
         raise PadsumError(f"{model_path} is damaged: its content does not match its digest")

@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from padsum.errors import check_format_version
-from padsum.storage import compute_checksum, path_exists, sync_directory
+from padsum.storage import compute_checksum, name_read_errors, path_exists, sync_directory
 
 SENT_LOG_FILE_NAME = "sent.jsonl"
 FORMAT_VERSION = 1
@@ -54,14 +54,14 @@ class SentRecord(_Versioned, array_like=True):
 def iterate_records(data_directory: Path) -> Iterator[SentRecord | None]:
     """Yield None for a damaged line. A crash during a write leaves one, whose message was never sent."""
     if path_exists(path := data_directory / SENT_LOG_FILE_NAME):
-        with path.open("rb") as file:
+        with name_read_errors(path), path.open("rb") as file:
             yield from (_decode_line(line, path) for line in file if line.strip())
 
 
 def read_last_records(data_directory: Path) -> list[SentRecord]:
     """Return the intact records of the file's tail, or of the whole file if the tail has none."""
     if path_exists(path := data_directory / SENT_LOG_FILE_NAME):
-        with path.open("rb") as file:
+        with name_read_errors(path), path.open("rb") as file:
             for offset in (max(file.seek(0, os.SEEK_END) - TAIL_BYTES, 0), 0):
                 file.seek(offset)
                 # A line that is cut at `offset` could start at its nested array.

@@ -14,7 +14,7 @@ from padsum.legacy.costs import upgrade_costs
 from padsum.legacy.model.progress import SPLITS, JobProgress
 from padsum.legacy.model.replay import FORMAT_VERSIONS, decode_model
 from padsum.legacy.model.signed_job import Amount, Split
-from padsum.storage import decode_with_checksum, list_directory
+from padsum.storage import decode_with_checksum, list_directory, name_read_errors
 
 
 class _Versioned(msgspec.Struct):
@@ -66,7 +66,7 @@ def upgrade_ledger(path: Path, hospital_ids: Collection[int]) -> dict[str, dict[
 def _iterate_stored_jobs(data_directory: Path) -> Iterator[JobProgress]:
     """Omit the models that are damaged, or of a later format."""
     for path in list_directory(data_directory / "models", "*.model"):
-        with path.open("rb") as file:
+        with name_read_errors(path), path.open("rb") as file:
             digest, content = file.read(hashlib.sha256().digest_size), file.read()
         with suppress(msgspec.DecodeError, ValueError, ConfigError):
             is_intact = hashlib.sha256(content).digest() == digest
@@ -75,7 +75,8 @@ def _iterate_stored_jobs(data_directory: Path) -> Iterator[JobProgress]:
 
 
 def _has_sent_update(data_directory: Path, job_id: str) -> bool:
-    with suppress(FileNotFoundError), (data_directory / "sent.jsonl").open("rb") as file:
+    path = data_directory / "sent.jsonl"
+    with suppress(FileNotFoundError), name_read_errors(path), path.open("rb") as file:
         return any(b'"update"' in line and f'"{job_id}"'.encode() in line for line in file)
     return False
 

@@ -18,7 +18,7 @@ from padsum.protocol.log import Entry, LogState
 from padsum.replication.errors import BlobUnavailableError, DamagedLogError, DiskReadError, FormatVersionError
 from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
-from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, name_read_errors, write_durably
 
 FORMAT_VERSION = 2  # Version 1 has no checksum, and no entries of log format 3.
 MANIFEST_FILE_NAME = "backup.json"
@@ -192,7 +192,8 @@ def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
     """With `config`, refuse the backup of another federation."""
     path = directory / MANIFEST_FILE_NAME
     try:
-        content = path.read_bytes()
+        with name_read_errors(path):
+            content = path.read_bytes()
         version = msgspec.json.decode(content, type=Versioned).format_version
         if version != 1:
             check_format_version(path, version, FORMAT_VERSION, FormatVersionError)

@@ -12,7 +12,7 @@ from padsum.errors import PadsumError, check_format_version
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
 from padsum.legacy.ledger import upgrade_ledger
 from padsum.protocol.costs import Split
-from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, name_read_errors, write_durably
 
 LEDGER_NAME: Final = "privacy-ledger.json"
 FORMAT_VERSION: Final = 2
@@ -119,7 +119,8 @@ class PrivacyLedger:
 
 def read_ledger_file(path: Path, file_type: type[Stored]) -> Stored:
     try:
-        return decode_with_checksum(path.read_bytes(), file_type, msgspec.json)
+        with name_read_errors(path):
+            return decode_with_checksum(path.read_bytes(), file_type, msgspec.json)
     except msgspec.DecodeError as error:
         raise _create_damage_error(path, error) from error
 
