@@ -1,5 +1,6 @@
 """Earlier jobs, rounds, models and aggregates, from a replica or from a backup."""
 
+import asyncio
 import contextlib
 from functools import partial
 from pathlib import Path
@@ -166,3 +167,11 @@ class Archive:
                     await replay_entries(self._log, history, entry.index + 1, index, self._load_model)
                 ).model.serialize()
         raise PrunedError(f"the model after index={index} {_PRUNED_HINT}")
+
+
+async def find_last_model(archive: Archive, job: JobInfo) -> Model | None:
+    """Return the last model of `job` that remains. A read error propagates, since it does not show that none does."""
+    try:
+        return await asyncio.to_thread(load_model, (await archive.get_model(job_number=job.number)).model)
+    except (BlobUnavailableError, PrunedError):
+        return await archive.find_recoverable_model(job)

@@ -5,11 +5,10 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
-from padsum.coordinator.archive import Archive
+from padsum.coordinator.archive import Archive, find_last_model
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.replica import RoundLeadership
-from padsum.coordinator.requests import JobInfo, PrunedError
-from padsum.learning.model import ReplayedModel, load_model
+from padsum.learning.model import ReplayedModel
 from padsum.legacy.costs import upgrade_costs
 from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.log import CostsMigrated, JobChanged, LogRecovered, LogState, RoundAbandoned
@@ -70,7 +69,7 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
     """Return the costs in the last model that remains of an earlier release's log."""
     jobs = await archive.list_jobs()
     for job in reversed(jobs):
-        if isinstance(model := await _find_last_model(archive, job), ReplayedModel):
+        if isinstance(model := await find_last_model(archive, job), ReplayedModel):
             fields = upgrade_costs(model.frozen.progress, state.job.closed_round_count if job is jobs[-1] else 0)
             costs = msgspec.convert(fields, dict[str, JobCosts])
             is_interrupted = is_recovered and job is jobs[-1] and job.status != "stopped"
@@ -78,11 +77,3 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
                 costs[model.job_id] = replace(costs[model.job_id], state="lost")
             return PrivacyCosts(costs)
     return None
-
-
-async def _find_last_model(archive: Archive, job: JobInfo) -> Model | None:
-    """Any error but a missing blob propagates, since the job's costs would be dropped for good."""
-    try:
-        return load_model((await archive.get_model(job_number=job.number)).model)
-    except (BlobUnavailableError, PrunedError):
-        return await archive.find_recoverable_model(job)

@@ -4,13 +4,10 @@ A statistic is part of every later model of its job, and of each job that reuses
 a job's last model, so the statistic needs no storage of its own.
 """
 
-import asyncio
 import logging
 
-from padsum.coordinator.archive import Archive
-from padsum.coordinator.requests import PrunedError
-from padsum.learning.model import GlobalModel, load_model
-from padsum.replication.errors import BlobUnavailableError
+from padsum.coordinator.archive import Archive, find_last_model
+from padsum.learning.model import GlobalModel
 
 logger = logging.getLogger(__name__)
 
@@ -22,11 +19,8 @@ async def attach_statistic(archive: Archive, model: GlobalModel) -> GlobalModel:
     for job in reversed(await archive.list_jobs()):
         if job.statistic_key != key:
             continue
-        try:
-            source = await asyncio.to_thread(load_model, (await archive.get_model(job_number=job.number)).model)
-        except (BlobUnavailableError, PrunedError) as error:
-            logger.warning("cannot read the feature statistic of job %d: %s", job.number, error)
-            continue
-        if source.statistic is not None:
+        if (source := await find_last_model(archive, job)) is None:
+            logger.warning("no model of job %d remains, which may have had the feature statistic", job.number)
+        elif isinstance(source, GlobalModel) and source.statistic is not None:
             return model.reuse_statistic(source)
     return model
