@@ -88,11 +88,16 @@ def test_views_agree_after_each_kind_of_change(tmp_path, monkeypatch):
         run_padsum("handover", directory)
         assert check_views(cluster, backup_directory, "second", "paused") == round_count
 
+        backup_epsilon = cluster.get_status().epsilon
         run_rounds(cluster, 3)
+        spent_epsilon = cluster.get_status().epsilon
         cluster.nodes["hospital-11"].kill()
         output = recover_from_backup(cluster, backup_directory)
         status = cluster.wait_for_status(lambda status: status.job_state == "stopped", "the job has ended")
-        assert read_stored_view(directory) == ("second", "stopped", round_count, pytest.approx(status.epsilon))
+        assert read_stored_view(directory) == ("second", "stopped", round_count, pytest.approx(backup_epsilon))
+        # The model covers only the rounds that remain, but the lost ones have spent privacy too.
+        assert backup_epsilon < spent_epsilon < status.epsilon == pytest.approx(6, rel=1e-3)
+        assert "an upper bound" in run_padsum("status", directory, expected_exit_code=None).stdout
         continue_job(output, tmp_path)
         run_rounds(cluster, 1)
         round_count = check_views(cluster, tmp_path / "second-backup", "second", "paused")

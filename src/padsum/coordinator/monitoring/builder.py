@@ -19,6 +19,7 @@ from padsum.datapath.status import AggregatorStatus
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_epsilon
+from padsum.protocol.costs import JobCosts
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
 from padsum.scheduling.decisions import Wait, WaitCause
@@ -145,12 +146,17 @@ def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: 
     model = leader.job.history.model if leader.job.history is not None else None
     progress = model.progress if isinstance(model, GlobalModel) else None
     privacy = PrivacySettings() if progress is None else progress.job.privacy
-    job_cost = 0.0 if model is None else leader.state.privacy_costs.get_job_cost(model.job_id)
+    job_cost, is_epsilon_bound = 0.0, False
+    if progress is not None:
+        costs = leader.state.privacy_costs
+        is_epsilon_bound = costs.jobs.get(progress.job_id, JobCosts()).state == "lost"
+        job_cost = max(costs.get_job_cost(progress.job_id), progress.budget * is_epsilon_bound)
     return replace(
         status,
         is_leader=True,
         job=progress,
         epsilon=compute_epsilon(job_cost, privacy.delta) if progress and privacy.enabled else None,
+        is_epsilon_bound=is_epsilon_bound,
         is_job_finished=model is not None and model.is_finished,
         expired_key_bytes=leader.sessions.key_totals.expired_bytes,
         discarded_key_bytes=leader.sessions.key_totals.discarded_bytes,

@@ -99,7 +99,8 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         unit = "record" if progress.has_record_level_rounds else "patient"
         yield (
             "Privacy",
-            f"{unit}-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}",
+            f"{unit}-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}"
+            + ("; an upper bound, because a recovery may have lost rounds" if status.is_epsilon_bound else ""),
         )
     if progress.evaluations:
         latest = progress.evaluations[-1]

@@ -96,7 +96,7 @@ function listJobFigures({ status, job_state, evaluations }) {
     ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
     ["Validation AUC", ...describeEvaluation(latest)],
     privacy.enabled
-      ? ["Privacy spent (ε)", `${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
+      ? ["Privacy spent (ε)", `${status.is_epsilon_bound ? "≤ " : ""}${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
       : ["Privacy spent (ε)", status.closed_round_count ? "unlimited" : "none", "differential privacy is off"],
   ];
 }
