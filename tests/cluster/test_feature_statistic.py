@@ -14,7 +14,8 @@ KEY = f"default/{BACKBONE}/{FEATURE_COUNT}"
 
 def start_job(cluster, rounds):
     settings = {"backbone": BACKBONE, "feature_count": FEATURE_COUNT, "parameter_count": 1000, "rounds": rounds}
-    run_padsum("job", "start", cluster.directory, *(f"--set={key}={value}" for key, value in settings.items()))
+    options = (f"--set={key}={value}" for key, value in settings.items())
+    return run_padsum("job", "start", cluster.directory, *options).stdout
 
 
 def wait_for_job(cluster):
@@ -70,7 +71,7 @@ def test_later_jobs_reuse_the_statistic_after_a_prune_and_a_failover(cluster):
     shutil.rmtree(cluster.directory / "hospital-5/data")
     cluster.start()
 
-    start_job(cluster, 110)
+    assert "the next training round" in start_job(cluster, 110)
     status = wait_for_job(cluster)
     assert status.job.statistic == origin
     assert status.saved_round_count == saved_round_count + 110

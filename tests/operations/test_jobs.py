@@ -49,4 +49,5 @@ async def test_started_job_has_the_default_label_policy(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
     client.list_jobs.return_value, client.get_budget_reports.return_value = [], {}
+    client.start_job.side_effect = lambda model: model
     assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).job.label_policy == LabelPolicy()

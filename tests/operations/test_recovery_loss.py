@@ -7,10 +7,16 @@ from padsum.replication.records import LogPosition
 PAUSE_ENTRY = Entry(300, b"", 1, 0, 0.0, JobChanged("paused", b"", False))
 
 
-def describe_unknown_entries(*entries):
+def describe_unknown_entries(*entries, task_ids=(), **fields):
     report = Report(replica_id=0, incarnation=1, local=LocalState(last=LogPosition(50, b"")))
     summary = LogSummary(
-        report=report, wall_time=0.0, round_id=20, jobs=[], unknown_entries=entries, witnessed_task_ids=set()
+        report=report,
+        wall_time=0.0,
+        round_id=20,
+        jobs=[],
+        unknown_entries=entries,
+        witnessed_task_ids=set(task_ids),
+        **fields,
     )
     return "\n".join(describe_loss(RecoveryPlan(summary, [summary])))
 
@@ -24,3 +30,9 @@ def test_lost_pause_is_listed_with_the_entries_before_it():
 def test_lost_pause_does_not_hide_a_round_that_another_hospital_holds():
     round_entry = Entry(298, b"", 1, 0, 0.0, RoundSaved(140, (1,), 1, b"", b"", False))
     assert "Hospitals have seen round 140" in describe_unknown_entries(PAUSE_ENTRY, round_entry)
+
+
+def test_loss_of_a_job_warns_of_the_feature_statistic_unless_a_remaining_model_has_it():
+    assert "train unwhitened" in describe_unknown_entries(task_ids=["a1.0"])
+    assert "train unwhitened" not in describe_unknown_entries(task_ids=["a1.0"], has_statistic=True)
+    assert "train unwhitened" not in describe_unknown_entries()

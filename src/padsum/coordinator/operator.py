@@ -245,7 +245,9 @@ class OperatorService:
                     jobs[-1], name=model.job.name, job_id=model.progress.job_id, planned_round_count=model.job.rounds
                 )
                 summary = replace(summary, jobs=[*jobs[:-1], job], job_privacy=model.job.privacy)
-                return replace(summary, earlier_round_count=earlier_round_count)
+                return replace(
+                    summary, earlier_round_count=earlier_round_count, has_statistic=model.statistic is not None
+                )
         return summary
 
     async def _confirm_term(self, allows_unverified_log: bool = False) -> LeaderTerm:
@@ -301,8 +303,9 @@ class OperatorService:
                 async with term.quiesce_rounds():
                     if not is_awaited():
                         raise ReplicationError("the operator has given up while a round was active")
-                    await self._change_job(term, request)
+                    reply = await self._change_job(term, request)
                 await self._replica.wait_for_saved_commits()
+                return reply
             case _:
                 return await self._query_archive(self.archive, request)
         return None
@@ -326,7 +329,7 @@ class OperatorService:
 
     async def _change_job(
         self, term: LeaderTerm, request: requests.StartJob | requests.UpdateJob | requests.SetJobStatus
-    ) -> None:
+    ) -> bytes | None:
         status = term.leader.state.job.status
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
@@ -336,7 +339,7 @@ class OperatorService:
                 raise requests.JobStateError(f"job_id={model.job_id} has already been started")
             choose_round_field(model.task, len(term.leader.sessions.member_ids))
             await term.commit_change(JobChanged("running", model.digest, True, model.job_id), model)
-            return
+            return b"" if model.statistic is None else model.serialize()
         model = _require_model(term)
         if isinstance(request, requests.SetJobStatus):
             if request.job_id not in (None, model.progress.job_id):
@@ -357,6 +360,7 @@ class OperatorService:
                 failures = model.progress.plugin_failures.reset_level()
                 model = model.replace_progress(replace(model.progress, plugin_failures=failures))
         await term.commit_change(JobChanged(status, model.digest, False, model.job_id), model)
+        return None
 
 
 def _require_model(term: LeaderTerm) -> GlobalModel:

@@ -89,7 +89,10 @@ class GetAggregate(BaseRequest, frozen=True):
 
 
 class StartJob(BaseRequest, frozen=True):
-    """`model` is the serialized initial model, which contains the JobSpec."""
+    """`model` is the serialized initial model, which contains the JobSpec.
+
+    The reply is the serialized model that has started if the leader has added a feature statistic, and else empty.
+    """
 
     model: bytes
 
@@ -192,7 +195,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     `wall_time` and `round_id` are those of the last model version. `job_privacy` is the last job's, if readable.
     If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
-    `remaining_digest` is that of its last model that can be rebuilt.
+    `remaining_digest` is that of its last model that can be rebuilt. `has_statistic` describes that model.
     """
 
     report: Report
@@ -201,6 +204,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     jobs: list[JobInfo]
     job_privacy: PrivacySettings | None = None
     has_model: bool = True
+    has_statistic: bool = False
     earlier_round_count: int | None = None
     remaining_digest: bytes | None = None
     unknown_entries: tuple[Entry, ...]

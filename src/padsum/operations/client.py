@@ -317,8 +317,9 @@ class OperatorClient:
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
         return await self._query_log(requests.GetAggregate(round_id), requests.StoredAggregate)
 
-    async def start_job(self, model: bytes) -> None:
-        await self.call_leader(requests.StartJob(model), type(None))
+    async def start_job(self, model: bytes) -> bytes:
+        """Return the first version as the leader has committed it."""
+        return await self.call_leader(requests.StartJob(model), bytes) or model
 
     async def update_job(self, signed_job: SignedJob) -> None:
         await self.call_leader(requests.UpdateJob(signed_job), type(None))

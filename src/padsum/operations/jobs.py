@@ -21,7 +21,7 @@ from padsum.learning.job import (
     remove_fingerprint,
     set_default_label_policy,
 )
-from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
+from padsum.learning.model import GlobalModel, create_model, get_min_rounds, load_model, sign_update
 from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_default_duration, set_partition_count
@@ -54,8 +54,7 @@ async def start_job(
     job_number = await _choose_job_number(client)
     model = await asyncio.to_thread(create_model, job, parameters, signer, job_number, weights_path is not None)
     await _check_lifetime_budgets(client, model.progress, report_warning)
-    await client.start_job(model.serialize())
-    return model
+    return await asyncio.to_thread(load_model, await client.start_job(model.serialize()))
 
 
 def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warning: WarningCallback) -> JobSpec:

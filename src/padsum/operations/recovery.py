@@ -115,6 +115,12 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
         )
     if plan.discards_job or plan.ended_job or _list_lost_jobs(plan):
         lines.append(_describe_privacy_cost(kept.job_privacy if plan.ended_job else None))
+        may_use_statistic = plan.discards_job or _list_lost_jobs(plan) or kept.jobs[-1].statistic_key
+        if may_use_statistic and not kept.has_statistic:
+            lines.append(
+                "Features: hospitals release the feature statistic only once. If only lost models have it, "
+                "all later jobs train unwhitened."
+            )
     keeps_job = bool(kept.jobs) and not plan.discards_job
     if keeps_job and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
         lines.append(
