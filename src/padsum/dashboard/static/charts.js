@@ -109,7 +109,7 @@ export class Chart {
       drawLabel(formatY(y), -6, getY(y), "right");
     }
     drawLabel("0", 0, height + 13, "left");
-    drawLabel("saved rounds", width / 2, height + 13, "center");
+    drawLabel("applied rounds", width / 2, height + 13, "center");
     drawLabel(formatCount(maxX), width, height + 13, "right");
     for (const { x, y } of points) if (y === null) drawLabel("×", getX(x), height - 5, "center");
     Object.assign(context, { fillStyle: colors.main, strokeStyle: colors.main, lineWidth: 2, lineJoin: "round" });

@@ -42,7 +42,7 @@ function renderParticipation(status, { columns, hospital_ids, rounds_per_column 
   const [rowLabels, columnLabels] = [["", ...groups.map(([id]) => id)], columns.map(({ bucket }) => bucket.first_round_id)];
   charts.rounds.drawGrid({ rowLabels, columnLabels, getFill, describeCell, minColumnCount: MIN_COLUMN_COUNT });
   const entries = [[getShade(1), "in the sum"], [["empty"], "not in the sum"], [["critical"], "round abandoned"]];
-  renderLegend("rounds-legend", entries, rounds_per_column > 1 ? `${formatCount(rounds_per_column)} rounds per column` : "");
+  renderLegend("rounds-legend", entries, rounds_per_column > 1 ? `${formatCount(rounds_per_column)} rounds per column, by round ID` : "columns by round ID");
 }
 
 function renderCurves({ job, hospitals }, { columns, hospital_ids }) {

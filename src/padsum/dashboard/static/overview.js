@@ -126,7 +126,7 @@ export function renderFigures(snapshot, jobHistory) {
     .map((name) => ` · ${formatBytes(status[`${name}_key_bytes`])} ${name}`).join("");
   const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
   const unappliedCount = jobHistory?.unapplied_round_count;
-  const unapplied = unappliedCount ? `${formatCount(unappliedCount)} of them probes or discarded · ` : "";
+  const unapplied = unappliedCount ? `${formatCount(unappliedCount)} not applied · ` : "";
   const figures = [
     ...listJobFigures(snapshot),
     ["Hospitals available", status.is_leader ? `${available_ids.length} of ${status.hospitals.length}` : UNKNOWN, `a round needs ${policy.min_participants}`],
