@@ -80,7 +80,7 @@ def get_max_label_weight(job: JobSpec, kind: RoundKind, hospital_count: int) -> 
     """Return a hospital's largest weight per label in an evaluation, calibration or test round."""
     if job.hospital_level != "label" or kind not in _MIN_STATISTIC_SHARES:
         return get_max_norm(job, kind)
-    reduction = (1 - _get_roster_share(hospital_count)) / (1 - _MIN_ROSTER_SHARE)
+    reduction = math.pow((1 - _get_roster_share(hospital_count)) / (1 - _MIN_ROSTER_SHARE), 1.5)
     return get_max_norm(job, kind) * (1 - reduction * (1 - _interpolate_by_labels(job, *_MIN_STATISTIC_SHARES[kind])))
 
 
