@@ -26,6 +26,7 @@ from padsum.learning.privacy.hospital_bound import (
     FULL_WEIGHT_HOSPITAL_COUNT,
     compute_contrast_norm,
     compute_model_influence,
+    get_max_class_weight,
     get_max_label_weight,
     get_max_norm,
     limit_values,
@@ -166,7 +167,7 @@ def _compute_head_values(
         factors: NDArray[np.float64] | float = 1.0
         if influence := compute_model_influence(hospital_count):
             factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
-        values = sum_class_contrasts(examples, weights, whitening, factors)
+        values = sum_class_contrasts(examples, weights, whitening, factors, get_max_class_weight(job, hospital_count))
         project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, hospital_count))
     else:
         values = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm(), whitening)

@@ -1,7 +1,7 @@
 """The built-in head's training values under the hospital bound. docs/privacy.md proves their sensitivity.
 
 The classes are the labels and "no finding". Each column is a weight times the difference between one class's mean input
-and a weighted mean of all classes' means. A class's weight stops growing at MAX_CLASS_WEIGHT, so above it the expected
+and a weighted mean of all classes' means. A class's weight stops growing at `max_weight`, so above it the expected
 values are independent of the class counts.
 """
 
@@ -35,7 +35,11 @@ def compute_row_factors(logits: FloatArray, influence: float) -> NDArray[np.floa
 
 
 def sum_class_contrasts(
-    examples: Examples, weights: FloatArray, whitening: Whitening, factors: NDArray[np.float64] | float = 1.0
+    examples: Examples,
+    weights: FloatArray,
+    whitening: Whitening,
+    factors: NDArray[np.float64] | float = 1.0,
+    max_weight: float = MAX_CLASS_WEIGHT,
 ) -> NDArray[np.float64]:
     """Return the values (column, feature), with a sensitivity of 1.
 
@@ -44,16 +48,16 @@ def sum_class_contrasts(
     """
     masses, label_count = _compute_class_masses(examples.labels, weights), examples.labels.shape[1]
     class_masses = masses.sum(axis=0)
-    class_weights = np.minimum(class_masses, MAX_CLASS_WEIGHT)
+    class_weights = np.minimum(class_masses, max_weight)
     total_weight = max(float(class_weights.sum()), 1e-30)
     # Over the rows, column c of `shares` gives class_weights[c] times the class's mean.
-    shares = masses * (MAX_CLASS_WEIGHT / np.maximum(class_masses, MAX_CLASS_WEIGHT))
+    shares = masses * (max_weight / np.maximum(class_masses, max_weight))
     coefficients = total_weight * shares - np.outer(shares.sum(axis=1), class_weights)
     coefficients[:, :label_count] *= factors
     if label_count > 1:
-        divisor = min(math.sqrt(2) * total_weight, total_weight + MAX_CLASS_WEIGHT / 2)
+        divisor = min(math.sqrt(2) * total_weight, total_weight + max_weight / 2)
         return _sum_inputs(examples, coefficients / (2 * divisor), whitening)
-    coefficients /= 2 * min(total_weight, MAX_CLASS_WEIGHT)
+    coefficients /= 2 * min(total_weight, max_weight)
     if not whitening.center.any():  # An uncentered mean shows the features' common offset instead of the class.
         return _sum_inputs(examples, coefficients[:, :1], whitening)
     coefficients[:, 1] = _ONE_CLASS_GAIN * (masses[:, 0] - masses[:, 1])

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
+from padsum.learning.privacy.class_contrast import MAX_CLASS_WEIGHT
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
@@ -21,10 +22,12 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 # whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
 # hold under a forged statistic (journal/decisions/whitened-head.md).
 _MIN_CONTRAST_NORMS: Final = (0.9, 0.7)
-_MAX_CONTRAST_NORMS: Final = (1.25, 1.67)
+_MAX_CONTRAST_NORMS: Final = (1.25, 1.05)
+_MAX_SMALL_ROSTER_NORMS: Final = (1.25, 1.67)
+_MAX_CLASS_WEIGHTS: Final = (MAX_CLASS_WEIGHT, 17.0)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
-_SMALL_ROSTER_LIMIT: Final = 24  # At the least norm, the sum of fewer hospitals has too little signal.
+_SMALL_ROSTER_LIMIT: Final = 24  # Fewer hospitals need higher norms to beat training alone, and so reveal more.
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
 # norm lies in the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
@@ -41,7 +44,7 @@ FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
 # The shares of _MAX_BALANCED_WEIGHTS from 40 hospitals on, with one label and with very many. Lower ones leave small
 # sites without a defined evaluation or a calibration, or widen the AUC interval.
-_MIN_STATISTIC_SHARES: Final = {"evaluation": (0.47, 0.18), "calibration": (0.2, 0.4), "test": (0.375, 0.45)}
+_MIN_STATISTIC_SHARES: Final = {"evaluation": (0.47, 0.18), "calibration": (0.2, 0.4), "test": (0.375, 0.3)}
 _TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
 _MIN_TRAINING_SHARE_EXPONENT: Final = 1.3  # Gives a least weight of 0.51 with one label, and 0.22 with 14.
 
@@ -109,7 +112,9 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     if kind in _MAX_BALANCED_WEIGHTS:
         return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
     if job.balances_classes:
-        column_norm = max(compute_contrast_norm(job, job.feature_count, count) for count in (1, _SMALL_ROSTER_LIMIT))
+        column_norm = max(
+            compute_contrast_norm(job, job.feature_count, count) for count in (1, _SMALL_ROSTER_LIMIT - 1)
+        )
         return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
 
@@ -125,6 +130,12 @@ def compute_model_influence(hospital_count: int) -> float:
     return min(max(share, 0.0), 1.0)
 
 
+def get_max_class_weight(job: JobSpec, hospital_count: int) -> float:
+    return (
+        MAX_CLASS_WEIGHT if hospital_count < _SMALL_ROSTER_LIMIT else _interpolate_by_labels(job, *_MAX_CLASS_WEIGHTS)
+    )
+
+
 def compute_contrast_norm(job: JobSpec, effective_rank: float, hospital_count: int) -> float:
     """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions."""
     if job.hospital_level == "vector":
@@ -132,7 +143,9 @@ def compute_contrast_norm(job: JobSpec, effective_rank: float, hospital_count: i
     is_small_roster, influence = hospital_count < _SMALL_ROSTER_LIMIT, compute_model_influence(hospital_count)
     min_norm = _get_steered_norm(job) if is_small_roster else _interpolate_by_labels(job, *_MIN_CONTRAST_NORMS)
     norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), min_norm)
-    norm = min(norm, _interpolate_by_labels(job, *_MAX_CONTRAST_NORMS))
+    norm = min(
+        norm, _interpolate_by_labels(job, *(_MAX_SMALL_ROSTER_NORMS if is_small_roster else _MAX_CONTRAST_NORMS))
+    )
     return ((1 - influence) * norm + influence * _get_steered_norm(job)) * math.sqrt(_get_variance_factor(job))
 
 
