@@ -1,5 +1,7 @@
 # Hiding a case mix from forged models
 
+The built-in head's training values and step have since been [replaced](whitened-head.md).
+
 ## Problem
 
 The [independent check](privacy-check-0.3.md) found correlations of 0.53 to 0.71 with a hospital's surplus of positive cases under lying coordinators, where 0.5 is

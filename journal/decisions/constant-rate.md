@@ -1,5 +1,7 @@
 # The step under the hospital bound
 
+The built-in head's training values and step have since been [replaced](whitened-head.md).
+
 ## Problem
 
 Against `hospital_level = "off"`, the default lost 0.016 to 0.09 of AUC with 12 hospitals, a rare label or one-class sites. The protection had to stay, so only the leader's use

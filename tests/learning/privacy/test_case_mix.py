@@ -9,7 +9,6 @@ import pytest
 from benchmarks import forged_models
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
 from benchmarks.lying_schedules import compute_surplus
-from padsum.datasets.partition import partition_dataset
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
@@ -20,7 +19,7 @@ from padsum.learning.trainer import ClipSettings, TrainerContext
 from tests.support.learning import advance_to, build_dataset, simulate_job
 
 
-@pytest.mark.parametrize(("hospital_count", "max_correlation"), [(40, 0.5), (12, 0.75)])
+@pytest.mark.parametrize(("hospital_count", "max_correlation"), [(40, 0.5), (12, 0.65)])
 def test_model_that_recognizes_a_scanner_learns_less_from_the_test_sum_of_a_large_roster(
     hospital_count, max_correlation
 ):
@@ -44,19 +43,21 @@ def test_model_that_recognizes_a_scanner_learns_less_from_the_test_sum_of_a_larg
     assert np.mean(correlations) < max_correlation
 
 
-def test_training_sums_show_little_of_one_chosen_label_from_16_hospitals_on():
+@pytest.mark.parametrize(("hospital_count", "max_correlation"), [(40, 0.38), (16, 0.49), (12, 0.49)])
+def test_training_sums_under_a_forged_statistic_show_less_of_a_large_roster(hospital_count, max_correlation):
     """The observer knows the others' values, and the direction in which a hospital's values follow its surplus."""
-    dataset, generator = open_dataset("0.02,0.3", 0), np.random.default_rng(0)
-    hospitals, shadows = (partition_dataset(dataset, 40, seed) for seed in range(2))
+    dataset, generator = open_dataset("0.02,0.3,0.3", 0), np.random.default_rng(0)
+    hospitals, shadows = (partition_by_prevalence(dataset, 40, seed) for seed in range(2))
     model = advance_to(create_model(build_job(dataset, 60, 2)), "training")
     model = forged_models.forge_training_model(model, shadows, compute_surplus(shadows), 13)
     values, shadow_values = (
-        np.array([compute_values(model, item, None, 16) for item in items]) for items in (hospitals, shadows)
+        np.array([compute_values(model, item, None, hospital_count) for item in items])
+        for items in (hospitals, shadows)
     )
     direction = compute_surplus(shadows)[:, 13] @ shadow_values
     signals = values @ direction / np.linalg.norm(direction)
     estimates = generator.normal(signals, 1 / math.sqrt(model.progress.budget), (20, 40))
-    assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < 0.5
+    assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < max_correlation
 
 
 def test_gradient_of_a_constant_module_follows_the_prevalence():

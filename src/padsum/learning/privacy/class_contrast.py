@@ -2,7 +2,7 @@
 
 The classes are the labels and "no finding". Each column is a weight times the difference between one class's mean input
 and a weighted mean of all classes' means. A class's weight stops growing at `max_weight`, so above it the expected
-values are independent of the class counts.
+values depend on the counts only through how often labels occur together.
 """
 
 import math
