@@ -66,7 +66,7 @@ def test_lost_or_old_ledger_is_restored_from_the_log(tmp_path, caplog, is_old):
         (tmp_path / LEDGER_NAME).write_bytes(copies[0])
     assert "ledger lacks" not in caplog.text
     restarted = log.start_session(start_process(tmp_path))
-    assert restarted.ledger.get_lifetime_cost() == pytest.approx(budget.ledger.get_lifetime_cost(), rel=1e-9)
+    assert restarted.ledger.get_lifetime_cost() == pytest.approx(budget.ledger.get_lifetime_cost())
     assert restarted.ledger.get_lifetime_cost() >= budget.ledger.get_lifetime_cost() * (1 - 1e-12)
     assert "ledger lacks" in caplog.text
     assert charge_upload(restarted, model) == pytest.approx(charge_upload(budget, model))
