@@ -113,6 +113,118 @@ Two checks of the simulation became weaker after that, and were tightened again:
 | The advice to recover, with the newest log present | Any advice was excused once a disk had been replaced during a round that no hospital saw | Only that of a fork, if the disks do fork, at a round that no hospital ever saw. Of 100 seeds, only 21 has one: its hospitals stopped between their responses and the round's publication |
 | One recovery suffices with correct clocks | One fault only | Also the overlapping faults from seed 8 on, until three seeds have forced a recovery. All of the seeds 6 to 89 pass |
 
+## Changes for 0.5.0
+
+A model that had written none of the changes compared each test function of ac01ed3 with that of 958df41. Renames, signatures, format numbers and
+message texts are omitted. A row with measured figures was run; the others were read.
+
+### Loosened
+
+| Change | Evidence | Verdict and action |
+|---|---|---|
+| The cluster test with 14 labels: 12 of 16 hospitals contribute, instead of 11 of 15 | Held-out AUC 0.588, 0.608 and 0.614 on the old workload, which gets no feature statistic and so no center. 0.4.0 had to exceed 0.64 | **Hid a regression, which is open.** `test_missing_statistic.py` is its expected failure: 0.77, where 0.4.0 has 0.91 |
+| "A model that detects one label shows its prevalence in no other label" deleted | With two independent labels, the second's column has a norm of 0.045, 0.033 and 0.017 at a prevalence of the first of 0.1, 0.3 and 0.5. The limit was 0.0001 | **A lost property** of the new head. It is now [disclosed](whitened-head.md#what-remains) |
+| A hospital with one class sends a norm of 0.7 instead of 0.36 | That term reveals a case mix | **Less protection, for accuracy.** Now disclosed and measured in that entry |
+| Training sums and one chosen label: the case of 12 hospitals dropped | The old attack gave 0.04 to 0.10 on the new head, against a limit of 0.5 | Nearly vacuous. Now a forged statistic, with 40, 16 and 12 hospitals, and limits 0.05 above the measured values. It forges no parameters, which matter below 16 |
+| The test sum with 12 hospitals: an expected failure at 0.5, then a limit of 0.75 | 0.60 | An inherent limit, with needless slack. Now 0.65 |
+| A worse version must be rejected in over 60% of the jobs, instead of 80% | 100% on large validation splits, and 10% on small ones | An inherent limit on small splits. 80% restored for large ones |
+| A hung leader with devices, seed 13: two thirds of the rate instead of 70% | It passes at 70%, since the seed's trace has changed | Restored. No seed of the suite now shows that limit |
+| A joiner that drops its work: a scripted sequence instead of 80 random seeds | The random search still finds it, in 193 s under load | A script does not test the search. Restored beside it, with a longer timeout |
+| An old ledger is restored within 1% instead of a millionth | The rewritten test no longer finished its jobs. With finished ones, the error is 3e-8 | Workload and tolerance restored |
+| Forged costs of other jobs count until `site confirm-ledger`, instead of only while they are claimed | | **Weaker by design,** and [disclosed](privacy-costs.md). Liars can block a site's jobs until then, but gain no budget |
+| A DICOM file with swapped `Rows` and `Columns`, or with a wrong width and a black border, is read instead of refused | The file is valid DICOM of another image | **Weaker by design:** the guess is [deleted](image-integrity.md), and with it three tests of its false alarms |
+| A site whose `decisions.json` is lost pauses, instead of keeping its decisions | The second copy only served downgrades | Weaker for availability. No refusal is cancelled, which is tested |
+
+### Obsolete, as strict, or tests of a limit
+
+| Change | Verdict |
+|---|---|
+| Lost costs, the placeholder job, costs in the signed statement, charges for gaps in round IDs, resuming a recovered job | Obsolete. `test_restored_ledger.py` tests that an old or lost ledger is restored, and what a recovery costs; `test_real_jobs.py` checks budgets under faults |
+| Additive and unprotected jobs of earlier releases | Moved to `released/test_privacy_costs.py`, but through the ledger instead of the daemon |
+| Repeats of the centering round, in `test_repeated_centering.py`, `test_balancing.py` and `test_budget.py` | Obsolete. `test_releases.py` tests that no second sum is revealed, and `feature_statistic/test_values.py` the bounds |
+| Forks per patient, measured time limits, the search for variances, reused Flower clients | Obsolete. `test_bounded_statistics.py`, `test_hosting.py`, `test_forking.py` and the tests of declared roles hold those promises |
+| The step gain, the old preconditioner, the constant rate, "a constant model gives zeros" | Obsolete. From 16 hospitals on, parameters must change no value at all. Below that, no test limits what a forged model reveals |
+| Conversion of old jobs, downgrades, the second upgrade, files for earlier releases | Obsolete. `test_replays.py`, `test_log_states.py` and `released/test_rosters.py` open the released data, and the upgrade test still forbids a lower cost |
+| `graph` with hubs; a warning about swap; the mark of a restored log; a coordinator's return as a remedy | Obsolete. Each is now a tested refusal or wait |
+| Four expected failures about jobs and imports of 0.3.0 or earlier | Deleted, not fixed. They are upgrade steps |
+| Expected failures that became passing tests: withheld revocations, a destroyed entry, an unrecorded commit, stopped clocks, a disk that fails during a catch-up, a distant leader, devices that drop keys, unusual JPEG data, a module's prevalence, garbage without the hospital bound | Tests of inherent or documented limits. Each asserts the outcome |
+| The same for a restore from before a prune, etcd's delay of 6 s, and a spoiled centering round | Tests of limits that ask for less: the model is only named, and the 6 s are not asserted. **The third limit is harsher than in 0.4.0,** since no statistic remains |
+| A cancelled store with a hung write must stay open, instead of close | Old test wrong: closing would release the lock. The daemon's exit is tested instead |
+| Wider views were accepted; a second recovery dropped a model | Old tests expected the faults |
+| An upload after a replacing snapshot equals the undisturbed one; all three splits are added; the checker allows one update per plan; a leader resigns instead of yielding | Stricter |
+| The log's transitions, stock reports, the sensitivity of 1 + 1e-6 in float32, tests that continue an ended job as a new one, calibration with the built-in head | As strict |
+| The wait after a rolling restart ignores `job_late`; the checker accepts another model for a round ID after a real job's change | As strict: neither case existed before |
+
+**A failed key server may now cost a round.** No test of the old rule for rounds was deleted: `test_stopped_shard_costs_only_its_links_and_its_copies` concerns the client, and is unchanged.
+The new `test_failed_key_server_costs_one_round_and_then_only_its_links` is a strict bound: exactly one lost round, no upload in it, no penalty, and exact sums.
+It also passes if missing pads become skips again, so only `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload` guards the new rule.
+The weaker promise is [needed](fixed-uploads.md): a choice of skips after the draw is what let a snapshot use pads twice.
+
+### Five loosenings from before 0.4.0
+
+| Loosening | Evidence | Verdict |
+|---|---|---|
+| The wait for absent hospitals: 4 s instead of 3.1 s | Same workload and seed. Without the scheduler's fix it is 3.6 s, and fails | **Restored** |
+| The recovery property's operator repeats `recover` | The repetition is removed, but the system is unchanged. Of the seeds 6110 to 6133 at 79c3d14, 6123 stalls until a second one. The ordinary seeds still repeat it | **The check is restored, and the property is not** |
+| The held-out AUC: 0.64 instead of 0.69 | 0.698 to 0.726 in three runs at 79c3d14, and 0.715 to 0.739 in five at 40f221d, on the new workload, with unseeded noise; 0.60 on the old | **Restored only on an easier workload** |
+| The AUC's interval: 0.11 instead of 0.08 | 0.075 to 0.088 in the six jobs, of which two exceed 0.08 | Partly restored: 0.09 for each, and 0.085 for the mean. The rest is a documented limit |
+| "As long as each hospital runs once and keeps its ledger"; "resume from the newest disk, or stop" | The ledger now survives the loss of `data/`, and old logs answer no operator until hospitals have compared them | Both texts stay, and are true. Two running copies, and old disks at the hospitals too, are inherent limits |
+
+**Can one `recover` always suffice with wrong clocks?** No: [the argument](recovery-property.md#one-padsum-recover-whatever-the-clocks) is right, with one addition.
+The recovered log must also have saved a round; otherwise keeping the log of X would serve both histories. But it proves less than it is used for. It needs all coordinators
+to restart and the hospitals to forget, whereas in seed 6123 the two recovered coordinators still run when the third returns. Such stalls are a choice of design, made to keep one rule for dropping saved rounds, and are not shown to be inherent.
+
+### Tests that fail without their fix
+
+Each fix was disabled in a copy of the source at 79c3d14, mostly by changing one line. The named test then failed, and passed on the unchanged source.
+Names omit `test_`, and long ones their end.
+
+| Bug | Test |
+|---|---|
+| Read errors at a start delete the log, or select an older roster | `store_does_not_open_while_a_file_of_its_end_is_unreadable`, `unreadable_roster_does_not_undo_a_revocation` |
+| A second recovery drops a hospital's model | `recovery_to_an_earlier_version_keeps_the_finished_model` |
+| A backup omits an unarchived last model | `last_model_that_a_prune_could_not_archive_...` |
+| A slow clock prunes recent rounds | `retention_of_six_hours_keeps_each_round_that_may_be_recent` |
+| A follower that cannot read its log is healthy | `follower_that_stores_nothing_for_an_unknown_cause_...`; **added:** `follower_that_cannot_read_its_disk_is_named_in_every_status` |
+| A follower that cannot be dialed stores nothing, and is healthy | `follower_that_cannot_be_dialed_is_named_and_fetches_the_commits`, for each half |
+| Hung reads stop all rounds | `rounds_do_not_wait_for_the_reads_of_one_disk` |
+| A plug-in that fails everywhere finishes on noise | `failure_at_all_hospitals_is_detected_early`, `stopped_job_ends_its_calls_and_failing_job_pauses_...`, `private_simulation_raises_the_error_...` |
+| A Flower client gets no round number, or is reused | `each_fit_has_a_new_client_and_the_state_of_the_last_successful_one`, for each |
+| Every hospital trains partition 0 | `client_functions_receive_their_partition` |
+| A plug-in's scores or duration reveal a record; its variances are guessed | `record_that_changes_all_scores_...`, `failure_is_charged_and_ready_at_the_signed_duration`, `array_that_may_be_a_variance_or_a_counter_...` |
+| `job stop` leaves a running `fit` | `end_of_a_job_ends_its_running_call` |
+| A worse warm start is exported as the best | `warm_start_is_evaluated_first_and_stays_the_best_unless_improved` |
+| `"vector"` gives a hospital an epsilon of 12 | `whole_hospital_has_the_jobs_epsilon_at_the_vector_level` |
+| A site that enrols again has a new budget; recoveries miscount budgets | `new_bundle_of_another_federation_takes_over_...`, `recovery_costs_the_own_charges_only_...`, `empty_disk_counts_an_earlier_job_without_privacy` |
+| A memory snapshot uses pads twice | `run_from_a_snapshot_after_the_draw_...`, `each_link_gives_a_sender_one_pad_per_plan`; **added:** `hospital_names_the_plan_of_its_upload_in_each_draw`, since the 158 nearest tests passed with a daemon that omits the plan's hash |
+| Coordinators that all start from old disks answer | `coordinators_that_all_start_from_snapshots_answer_no_operator` |
+| Pads reach swap; a key's age has a default | `node_with_pads_refuses_swap_...`, `new_device_needs_a_stated_key_age`, `hospital_does_not_start_until_the_key_age_is_stated` |
+| Other views join a job; a new site is charged for a removed one | `hospital_with_unknown_or_further_views_refuses_the_job`, `member_add_asks_whether_a_site_is_a_removed_one` |
+| Discarded key is in no counter | `every_delivered_byte_is_in_one_total` |
+| A subtype is negative for its parent | `subtype_and_its_parent_are_not_negative_for_each_other` |
+| A label's own column is ignored | `label_column_that_contradicts_the_findings_...` |
+| Unread images are negatives | `cell_without_a_reading_is_missing` |
+| Screen captures and raw images get labels | `other_content_of_a_study_is_left_out`, for each |
+| An error's advice makes every image negative | `table_of_which_no_cell_is_read_gives_no_negatives` |
+| A trailing NUL makes another patient | `spellings_of_an_id_are_one_patient` |
+| `--modality` excludes X-rays, and misses reports | `converted_or_derived_radiograph_is_usable`, `filters_leave_out_undecodable_files_...` |
+| A study's UID matches nothing; High-Throughput JPEG 2000 gets wrong advice | `study_on_a_disc_is_found_by_its_headers`, `high_throughput_jpeg_2000_is_read` |
+| The adapter fails with Flower 1.20 | **Added:** `.ci/run` repeats `test_flower.py` under that version, in which the adapter of 0.4.0 cannot be imported |
+| A client cannot import its package | `file_imports_its_own_package_and_the_modules_next_to_it` |
+| A float16 backbone cannot be exported | `onnx_backbone_with_another_output_type` |
+| `doctor` fails a device without a stated capacity | `tightest_limit_is_named` |
+| Temporary directories remain | `temporary_directories_end_with_their_client_or_process` |
+| Hubs stall rounds | `unusable_federation_is_refused`, `removal_that_leaves_key_devices_too_few_hubs_...` |
+| A hung disk stalls rounds or the exit; `restart` misses a failed etcd member | `rounds_continue_on_three_of_five_...`, `daemon_with_a_hung_write_exits_...`, `route_fault_hides_no_other_fault_...` |
+| Large cookies are refused; `status_cost.py` crashes | `one_header_may_fill_the_size_limit`; `smallest_run_prints_its_result`, whose command crashes with the earlier script |
+| The "sensitive" threshold is less sensitive; a paused site has "spent too much" | `sensitive_threshold_is_never_less_sensitive_...`, `low_weight_is_no_problem_of_a_paused_site` |
+| The docs give a wrong size limit for etcd | None: only text changed |
+| `make test` fails without the dicom extra | `.ci/run` first runs without extras. With the import of `gdcm` blocked, `test_misread_input.py` fails in 0.4.0 and passes now |
+
+**The fix for hung reads was incomplete.** On the unchanged source, the case `swap_followers-hung` failed: a restarted replica that had heard only the leader waited without limit for that disk.
+c90312f asks the peers that have become live meanwhile. In the same file, the search for a planted read error met a crash first, and now continues to a seed with the expected violation.
+The reviewer made both changes, so neither has had an independent check.
+
 ## A spoiled centering round
 
 Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers
