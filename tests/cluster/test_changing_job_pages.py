@@ -54,7 +54,7 @@ def test_rates_omit_a_pause_and_counts_explain_a_probe(cluster):
         count = sum(column["bucket"]["last_round_id"] <= paused.version_round_id for column in columns)
         for column in columns[:count]:
             column["bucket"]["end_wall_time"] -= 10 * 86400
-        route.fulfill(json=history | {"columns": columns[: count + 3]})
+        route.fulfill(json=history | {"columns": columns[: count + 3] if len(columns) > count else []})
 
     run_padsum("job", "pause", cluster.directory)
     paused = cluster.wait_for_status(lambda status: status.job_status == "paused", "the job is paused")
@@ -64,8 +64,10 @@ def test_rates_omit_a_pause_and_counts_explain_a_probe(cluster):
         expect(page.locator("#jobs td[data-heading^=Probes]")).to_have_text(
             f"{paused.saved_round_count - applied_count}"
         )
+    run_padsum("job", "resume", cluster.directory)
+    with open_page("about:blank") as page:
         page.route("**/api/history", lengthen_pause)
-        run_padsum("job", "resume", cluster.directory)
+        page.goto(get_dashboard_url(cluster.load_operator_config()))
         expect(page.locator("#figures")).to_contain_text(re.compile(r"over the last \d+ (s|min)"))
         page.unroute_all(behavior="ignoreErrors")
 
