@@ -1,4 +1,4 @@
-from padsum.coordinator.requests import LogSummary
+from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.operations.recovery import RecoveryPlan, describe_loss
 from padsum.protocol.log import Entry, JobChanged, RoundSaved
 from padsum.replication.messages import LocalState, Report
@@ -7,13 +7,13 @@ from padsum.replication.records import LogPosition
 PAUSE_ENTRY = Entry(300, b"", 1, 0, 0.0, JobChanged("paused", b"", False))
 
 
-def describe_unknown_entries(*entries, task_ids=(), **fields):
+def describe_unknown_entries(*entries, task_ids=(), jobs=(), **fields):
     report = Report(replica_id=0, incarnation=1, local=LocalState(last=LogPosition(50, b"")))
     summary = LogSummary(
         report=report,
         wall_time=0.0,
         round_id=20,
-        jobs=[],
+        jobs=list(jobs),
         unknown_entries=entries,
         witnessed_task_ids=set(task_ids),
         **fields,
@@ -36,3 +36,8 @@ def test_loss_of_a_job_warns_of_the_feature_statistic_unless_a_remaining_model_h
     assert "train unwhitened" in describe_unknown_entries(task_ids=["a1.0"])
     assert "train unwhitened" not in describe_unknown_entries(task_ids=["a1.0"], has_statistic=True)
     assert "train unwhitened" not in describe_unknown_entries()
+
+
+def test_export_advice_covers_a_hospital_that_misses_the_recovery():
+    text = describe_unknown_entries(jobs=[JobInfo(1, 0.0, job_id="a1")])
+    assert "--job a1.replaced`. If it stays offline until the next job, omit `.replaced`" in text

@@ -555,6 +555,14 @@ async def test_read_error_in_a_backup_fails_the_command_and_changes_nothing(clus
     assert read_tree(backup_directory) == expected_files
 
 
+async def test_backup_names_the_coordinators_while_their_reads_fail(cluster, tmp_path):
+    operator = load_operator_config(cluster.directory)
+    await cluster.save_rounds(2)
+    with fail_reads("replica/blobs/*/*"), pytest.raises(BackupError, match="no coordinator could supply them"):
+        await create_backup(operator, tmp_path / "backup")
+    assert (await create_backup(operator, tmp_path / "backup")).saved_round_count == 2
+
+
 @pytest.mark.parametrize(
     ("ages_h", "expected_round_id"),
     [

@@ -85,7 +85,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                         break
                 lost_entries = list_lost_blobs(store)
                 if damage := describe_damage(store, output_directory, len(lost_entries)):
-                    raise BackupError(damage)
+                    raise BackupError(f"{damage}, and no coordinator could supply them: see `padsum status`")
                 lost_digests = lost_entries.keys() | await _copy_final_blobs(client, store)
                 await store.run_write(store.blobs.sync_directories)
                 incomplete_counts = await _count_incomplete_entries(store)

@@ -125,7 +125,8 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if keeps_job and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
         lines.append(
             "A hospital that has a later model of that job keeps it: "
-            f"`padsum export BUNDLE --job {job.job_id}.replaced`."
+            f"`padsum export BUNDLE --job {job.job_id}.replaced`. If it stays offline until the next job, "
+            "omit `.replaced`."
         )
     # The job IDs are the hospitals' texts.
     return list(map(replace_control_characters, lines))
