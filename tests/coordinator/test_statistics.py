@@ -2,27 +2,33 @@ from unittest import mock
 
 import pytest
 
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.archive import Archive
 from padsum.coordinator.statistics import attach_statistic
 from padsum.learning.model import create_model
-from padsum.replication.errors import BlobUnavailableError, DiskReadError
+from padsum.protocol.log import JobChanged
+from padsum.replication.errors import DiskReadError
+from tests.coordinator.test_archive import MemoryLog
 from tests.support.learning import advance_to, build_job
 
 
-def build_archive(earlier_model, error):
-    """The last model of the only job raises `error`, and `earlier_model` is one before it."""
-    archive = mock.AsyncMock(**{"get_model.side_effect": error, "find_recoverable_model.return_value": earlier_model})
-    archive.list_jobs.return_value = [JobInfo(1, 0.0, statistic_key=earlier_model.progress.statistic_key)]
-    return archive
+@pytest.fixture
+def log():
+    """The log of a job that has computed the statistic, and whose last model is lost."""
+    log, source = MemoryLog(), advance_to(create_model(build_job()), "training")
+    log.blobs[source.digest] = source.serialize()
+    log.append_entry(JobChanged("running", source.digest, True))
+    log.append_entry(JobChanged("stopped", b"lost", False))
+    log.state.index = len(log.entries)
+    return log
 
 
-async def test_statistic_survives_the_loss_of_the_last_model_of_its_job():
-    source = advance_to(create_model(build_job()), "training")
-    model = await attach_statistic(build_archive(source, BlobUnavailableError), create_model(build_job()))
-    assert model.progress.statistic.job_id == source.job_id
+async def test_statistic_survives_the_loss_of_the_last_model_of_its_job(log, tmp_path):
+    archive = Archive(log, tmp_path)
+    assert (await attach_statistic(archive, create_model(build_job()))).statistic is not None
+    assert (await attach_statistic(archive, create_model(build_job(backbone="other")))).statistic is None
 
 
-async def test_no_job_starts_while_the_statistic_is_unreadable():
-    source = advance_to(create_model(build_job()), "training")
+async def test_no_job_starts_while_the_statistic_is_unreadable(log, tmp_path):
+    log.read_blob = mock.AsyncMock(side_effect=DiskReadError)
     with pytest.raises(DiskReadError):
-        await attach_statistic(build_archive(source, DiskReadError), create_model(build_job()))
+        await attach_statistic(Archive(log, tmp_path), create_model(build_job()))

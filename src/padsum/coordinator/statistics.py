@@ -17,10 +17,11 @@ async def attach_statistic(archive: Archive, model: GlobalModel) -> GlobalModel:
     if not (key := model.progress.statistic_key):
         return model
     for job in reversed(await archive.list_jobs()):
-        if job.statistic_key != key:
+        # The index lacks the name and the key of a job whose last checkpoint is unavailable.
+        if job.name is not None and job.statistic_key != key:
             continue
         if (source := await find_last_model(archive, job)) is None:
             logger.warning("no model of job %d remains, which may have had the feature statistic", job.number)
-        elif isinstance(source, GlobalModel) and source.statistic is not None:
+        elif isinstance(source, GlobalModel) and source.statistic is not None and source.progress.statistic_key == key:
             return model.reuse_statistic(source)
     return model
