@@ -115,7 +115,7 @@ Two checks of the simulation became weaker after that, and were tightened again:
 
 ## Changes for 0.5.0
 
-A model that had written none of the changes compared each test function of ac01ed3 with that of 958df41. Renames, signatures, format numbers and
+A model that had written none of the changes compared each test function of ac01ed3 with that of 6430a4b. Renames, signatures, format numbers and
 message texts are omitted. A row with measured figures was run; the others were read.
 
 ### Loosened
@@ -166,7 +166,7 @@ The weaker promise is [needed](fixed-uploads.md): a choice of skips after the dr
 |---|---|---|
 | The wait for absent hospitals: 4 s instead of 3.1 s | Same workload and seed. Without the scheduler's fix it is 3.6 s, and fails | **Restored** |
 | The recovery property's operator repeats `recover` | The repetition is removed, but the system is unchanged. Of the seeds 6110 to 6133 at 79c3d14, 6123 stalls until a second one. The ordinary seeds still repeat it | **The check is restored, and the property is not** |
-| The held-out AUC: 0.64 instead of 0.69 | 0.698 to 0.726 in three runs at 79c3d14, and 0.715 to 0.739 in five at 40f221d, on the new workload, with unseeded noise; 0.60 on the old | **Restored only on an easier workload** |
+| The held-out AUC: 0.64 instead of 0.69 | 0.698 to 0.726 in three runs at 79c3d14, and 0.714 to 0.739 in seven at 40f221d, on the new workload, with unseeded noise; 0.60 on the old | **Restored only on an easier workload** |
 | The AUC's interval: 0.11 instead of 0.08 | 0.075 to 0.088 in the six jobs, of which two exceed 0.08 | Partly restored: 0.09 for each, and 0.085 for the mean. The rest is a documented limit |
 | "As long as each hospital runs once and keeps its ledger"; "resume from the newest disk, or stop" | The ledger now survives the loss of `data/`, and old logs answer no operator until hospitals have compared them | Both texts stay, and are true. Two running copies, and old disks at the hospitals too, are inherent limits |
 
