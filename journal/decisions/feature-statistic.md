@@ -11,6 +11,8 @@ estimate with one hospital's surplus of positives (the estimators of `benchmarks
 | One label at 2% | 0.00 | 0.20 (0.12 to 0.34) |
 | The commonest of 14 correlated labels | 0.06 | 0.82 (0.69 to 0.93) |
 
+These are correlations over all hospitals, and [missed what one sum reveals of a large one](privacy-check-0.5.md#a-large-site-in-one-sum).
+
 So there must be one sum, ever, even if the coordinators lie. But a dropout or a failover must not use it up.
 
 ## The release rule

@@ -36,7 +36,7 @@ def test_the_leading_direction_is_found_with_the_key_of_a_default_round(feature_
     assert abs(statistic.directions[0] @ direction) > 0.95
     assert 0.1 < statistic.variances[0] / feature_count < 0.4
     assert np.linalg.norm(statistic.center - center) < 0.1
-    assert statistic.pair_count == pytest.approx(200 * 200, rel=0.15)
+    assert statistic.pair_count == pytest.approx(200 * 100, rel=0.15)
     rest_count = feature_count - len(statistic.variances)
     assert statistic.variances.sum() + rest_count * statistic.rest_variance == pytest.approx(feature_count)
     np.testing.assert_allclose(

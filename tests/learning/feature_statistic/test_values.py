@@ -22,8 +22,9 @@ def list_pair_sets(groups, max_count):
     members = [np.flatnonzero(np.array(groups) == group).tolist() for group in set(groups)]
     counts = Counter()
     for orders in itertools.product(*map(itertools.permutations, members)):
-        pairs = [frozenset(pair) for order in orders for pair in zip(order[::2], order[1::2], strict=False)]
-        counts.update(map(frozenset, itertools.combinations(pairs, min(max_count, len(pairs)))))
+        for ordered in itertools.permutations(orders):
+            pairs = [frozenset(pair) for order in ordered for pair in zip(order[::2], order[1::2], strict=False)]
+            counts[frozenset(pairs[:max_count])] += 1
     return counts
 
 
@@ -40,9 +41,11 @@ def test_pairs_are_uniform_whatever_the_image_counts_and_missing_labels(monkeypa
 
 
 @pytest.mark.parametrize("max_count", [1, 2, 9])
+@pytest.mark.parametrize("can_grow", [False, True])
 @pytest.mark.parametrize("groups", [[0], [0, 0], [1, 1, 0, 0, 0], [1, 1, 1, 0, 0, 0, 0], [1, 1, 1, 1, 0]])
-def test_a_coupling_exists_in_which_a_patient_changes_one_pair(groups, max_count):
-    before, after = list_pair_sets(groups, max_count), list_pair_sets([*groups, 0], max_count)
+def test_a_coupling_exists_in_which_a_patient_changes_one_pair(groups, max_count, can_grow):
+    next_count = max_count + can_grow * (groups.count(0) % 2)  # Only a new pair can lengthen the prefix.
+    before, after = list_pair_sets(groups, max_count), list_pair_sets([*groups, 0], next_count)
     edges = [(old, new) for old in before for new in after if len(old - new) <= 1 and len(new - old) <= 1]
     rows = [[edge[side] == key for edge in edges] for side, counts in enumerate((before, after)) for key in counts]
     marginals = [count / counts.total() for counts in (before, after) for count in counts.values()]
@@ -67,7 +70,7 @@ def test_a_patient_moves_the_values_by_at_most_one(monkeypatch, feature_count, c
     assert 0.95 < np.max(changes) <= 1 + 1e-6
 
 
-@pytest.mark.parametrize("patient_count", [2 * values.MAX_PAIR_COUNT + 2, 20_000])
+@pytest.mark.parametrize("patient_count", [8 * values.MAX_PAIR_COUNT + 2, 20_000])
 @pytest.mark.parametrize("prevalence", [0.02, 1])
 def test_large_sites_have_equal_weights_whatever_their_size_and_prevalence(patient_count, prevalence):
     generator = np.random.default_rng(0)
@@ -76,6 +79,32 @@ def test_large_sites_have_equal_weights_whatever_their_size_and_prevalence(patie
     assert np.linalg.norm(result[:5]) == pytest.approx(values.CENTER_WEIGHT * values.MAX_CENTER_NORM)
     assert result[5:].reshape(4, 4).trace() == pytest.approx(values.MOMENT_WEIGHT * values.MAX_PAIR_COUNT / 2**0.5)
     assert np.linalg.norm(result) < values.MAX_STATISTIC_NORM
+
+
+@pytest.mark.parametrize(
+    "prevalence_range",
+    [
+        (0.2, 0.8),
+        pytest.param(
+            (0.02, 0.2),
+            marks=pytest.mark.xfail(reason="a rare class that comes first is kept whole", strict=True),
+        ),
+    ],
+)
+def test_one_sum_hides_the_prevalence_of_a_large_site_among_small_ones(prevalence_range):
+    """The observer reads the summed moment along the difference between the two classes' covariances."""
+    generator, source = np.random.default_rng(0), NoiseSource(bytes(32))
+
+    def count_positive_pairs(patient_count, prevalence):
+        labels = (generator.random((patient_count, 1)) < prevalence).astype(np.int8)
+        return labels[draw_pairs(Examples(np.zeros((patient_count, 1), "f"), labels), source)[:, 0]].sum()
+
+    prevalences = generator.uniform(*prevalence_range, 500)
+    large, small = ([count_positive_pairs(count, item) for item in prevalences] for count in (2000, 150))
+    # On the pneumonia X-rays, the Gaussian noise in that direction equals 33 positive pairs.
+    sums = np.tile(large, 20) + generator.choice(small, (10_000, 39)).sum(axis=1) + generator.normal(0, 33, 10_000)
+    deciles = np.tile(prevalences, 20)[np.argsort(sums)].reshape(10, -1)
+    assert deciles.mean(axis=1).std() / deciles.std() < 0.3
 
 
 @pytest.mark.parametrize("row_count", [0, 1])

@@ -8,11 +8,11 @@ patient adds the mean over their images. The sum is projected onto a ball, which
 
 Moment. Each patient is represented by one random image, and belongs to the group of that image's positive labels; a
 missing label counts as not positive. So no patient affects another's image or group. Each group gets a uniformly
-random maximal matching, and a uniformly random subset of at most MAX_PAIR_COUNT pairs is kept. These secret choices
-can be coupled with those of a data set that has one more patient, p:
+random maximal matching. The pairs are listed group by group, with the groups and each group's pairs in uniformly random
+order, and a prefix is kept. These secret choices can be coupled with those of a data set that has one more patient, p:
 
-- If p's group had an odd size, p is paired with its unmatched patient. That adds one pair. At the cap, the new pair
-  is dropped or replaces one kept pair, as in reservoir sampling.
+- If p's group had an odd size, p is paired with its unmatched patient. That inserts one pair, at a uniformly random
+  index in its group. The prefix either grows by one pair, or keeps its length and has at most one pair replaced.
 - If it had an even size n, p stays unmatched with probability 1 / (n + 1), and otherwise replaces a uniformly random
   patient, who becomes unmatched. That replaces one pair.
 
@@ -41,6 +41,10 @@ MOMENT_WEIGHT: Final = math.sqrt(1 - CENTER_WEIGHT * CENTER_WEIGHT)
 MAX_CENTER_NORM: Final = 50.0
 MAX_PAIR_COUNT: Final = 1000
 MAX_STATISTIC_NORM: Final = CENTER_WEIGHT * MAX_CENTER_NORM + MOMENT_WEIGHT * MAX_PAIR_COUNT / math.sqrt(2)
+# Classes differ in covariance, and a large hospital dominates the sum. So it keeps only this share of its pairs, which
+# mostly come from one random class. A higher share reveals its prevalence (journal/decisions/privacy-check-0.5.md).
+_KEPT_PAIR_SHARE: Final = 0.25
+_ALWAYS_KEPT_PAIR_COUNT: Final = 100
 _BATCH_SIZE: Final = 512
 
 
@@ -71,17 +75,19 @@ def limit_center_sum(total: NDArray[np.floating]) -> Floats:
 def draw_pairs(examples: Examples, source: NoiseSource) -> NDArray[np.intp]:
     """Return row indices (pair, 2) with equal positive labels. No patient occurs twice.
 
-    Class means and scanner offsets cancel in a pair's difference, so it says little about the hospital's case mix.
+    Class means and scanner offsets cancel in a pair's difference.
     """
     rows = _draw_permutation(len(examples), source)
     if examples.patient_indices is not None:
         rows = rows[np.unique(examples.patient_indices[rows], return_index=True)[1]]
         rows = rows[_draw_permutation(len(rows), source)]
     groups = np.unique(np.packbits(examples.labels[rows] == 1, axis=1), axis=0, return_inverse=True)[1].ravel()
+    groups = _draw_permutation(len(rows), source)[groups]
     order = np.argsort(groups, kind="stable")
     rows, groups = rows[order], groups[order]
     second_indices = np.flatnonzero((np.arange(len(rows)) - np.searchsorted(groups, groups)) % 2)
-    second_indices = second_indices[_draw_permutation(len(second_indices), source)[:MAX_PAIR_COUNT]]
+    kept_count = min(max(math.ceil(len(second_indices) * _KEPT_PAIR_SHARE), _ALWAYS_KEPT_PAIR_COUNT), MAX_PAIR_COUNT)
+    second_indices = second_indices[:kept_count]
     return np.column_stack([rows[second_indices - 1], rows[second_indices]])
 
 

@@ -1,0 +1,71 @@
+# An independent check of privacy in 0.5.0
+
+A model that wrote none of the code read the proofs against it, and searched for counterexamples. The claim: a patient keeps epsilon 8 per job, and the lifetime budget, even if all coordinators lie.
+Its own repairs have had no second check.
+
+## Method
+
+- **Class contrasts.** Hill climbing over class masses, directions, missing labels, one to three images and arbitrary model factors, with 1 to 14 labels: 480,000 pairs of data sets at K = 28.
+- **Whole jobs.** Two real contributors with ledgers on disk, whose data differ by one patient, got the same forged schedule: versions in any order, forged parameters, centers, moments and costs,
+  restarts, and rosters of 12, 14 and 40. It covered the head, modules and opaque trainers, all levels, blocks, 4 and 2 bits, and non-finite features. The squared distances of their values,
+  in units of the noise, were compared with the charges: 393 jobs, 13,818 uploads. A first run showed ratios up to 6.8 in statistic rounds, because the two sites had drawn different secret factors. That was an error of the check.
+
+## Verdicts
+
+| Claim | Verdict |
+|---|---|
+| Class contrasts have sensitivity 1 | Holds. Each step of the proof was derived again; the highest found is 0.997 |
+| Gradients, whitened modules, failure signals, hospital-level statistics, `"vector"`, blocks, warm starts | Hold. No job cost more than its ledger (at most 0.995), no upload without blocks more than its charge (0.9995), and no ledger exceeded its budget |
+| The center and the moment have sensitivity 1 | Holds, by reading and the existing tests of the coupling |
+| All attempts at the statistic cost one charge | **Failed** across a large change of the roster; repaired |
+| Admission, closing, recovery and restarts keep the lifetime budget | Holds with one current ledger, by reading. Accounts of earlier releases are closed, so their statements cannot be replayed |
+| A job's epsilon covers a reused statistic | Only with honest coordinators and unchanged splits. The manual now says so |
+| One sum per plan, with the replay window and uploads fixed before the draw | Holds, by reading the hospital's side |
+| A statistic is approved separately, lists 75%, is recorded before a confirmation, counts if abandoned, and is reused | Holds. The 75% are of the whole roster, and a first job awaits sites as long as an evaluation does |
+| It is released once per data set and backbone | **Not for a module's own encoder**; partly repaired |
+| One sum reveals no case mix | **Failed** for a large site; mostly repaired |
+| A hospital's epsilon from the statistic is "above 90" | Misleading. That is the center alone; the moment's norm allows 70,000 |
+
+## A large site in one sum
+
+Classes differ in covariance, and a site's weight grew up to 2,000 patients, where that of a center stops at 50. So any reader of the sum could estimate a large site's prevalence, in a correct job.
+`weight_schedules.py` cannot see that: it correlates over all hospitals, and treats the other 25 as draws from the same population, so one sum gives at most about 0.2.
+
+Sites were sampled from the pneumonia X-rays, with prevalences uniform in a range. The observer projects one noisy sum of 40 onto the difference of the classes' moments. Cells are the higher correlation of the linear estimate
+and the means of its deciles, over 400 targets. With that direction fitted on other images, the first cell was 0.87 too, and the center of 0.4.0 gave 0.16.
+AUCs are means of three paired seeds of the cohort of `benchmarks/joining.py` with 2,500 patients, at a contrast norm of 1.55. With 150 patients no rule changed the AUC.
+
+| Kept pairs | 2,000 among 150 patients, 20% to 80% | 500 among 150 | 2,000 among 500 | 2,000 among 150, 2% to 20% | The same, 0% to 100% | AUC, 14 labels | One label |
+|---|---|---|---|---|---|---|---|
+| Uniform, up to 1,000 (before) | 0.87 | 0.44 | 0.51 | 0.71 | 0.90 | 0.729 | 0.744 |
+| Up to 250 | 0.44 | 0.43 | 0.15 | 0.27 | 0.46 | 0.719 | 0.729 |
+| Up to 150 | 0.29 | 0.27 | 0.15 | 0.16 | 0.32 | 0.712 | 0.713 |
+| Half, classes in a secret order | 0.40 | 0.19 | 0.23 | 0.41 | 0.61 | 0.727 | 0.741 |
+| A third | 0.19 | 0.10 | 0.05 | 0.41 | 0.37 | 0.724 | 0.736 |
+| **A quarter** | 0.03 | 0.09 | 0.03 | 0.36 | 0.27 | 0.722 | 0.734 |
+| A quarter, with overlapping classes | 0.23 | 0.18 | 0.14 | 0.29 | 0.41 | | |
+
+With a secret order, the kept pairs mostly come from one random class, whatever the prevalence. A rare class that comes first is still kept whole, and that cell stays above the aim of 0.3.
+A cap that follows the typical site's size would cost less, but needs an earlier round, whose result coordinators could forge.
+
+## Other finds
+
+**Two sums for one charge.** Liars unmask the statistic with the records of 19 honest sites of 40, and keep the others in the job's first round. After 36 additions, 9 replacements or 12 removals, those are
+three quarters of the roster, and their second upload was free: 111.5% of the budget. An account now holds the roster's counts at its first reservation, and a site declines once a second release could be possible.
+
+**An encoder's center.** Its key covers all options and initial parameters, so each warm start released another center, and then discarded it. It no longer has that round, although liars can still ask for it, at its price.
+Two heads on one encoder still release two centers, whose difference can reveal a case mix as in 0.4.0.
+
+## The case-mix figures
+
+The manual's table follows from its measurements, and admits where the aims are missed. The estimators are those of 0.4.0, but the scenarios are weaker in two ways.
+A correct job has five evaluations and one calibration instead of eight and four, which is realistic and was applied to both releases. The search for forged parameters is gone, so rosters below 16 are unmeasured against liars.
+
+## The ledger's weakenings
+
+The three in [privacy-costs.md](privacy-costs.md#why-no-guarantee-weakens) break no stated guarantee: two need the loss of all three copies, and the third only withholds budget.
+The exemption for rehearsals also matches a real site that moves to a spare bundle of the same enrolment. That site starts without its earlier costs unless it sets `learning.former_hospital_ids`, as in 0.4.0.
+
+## Not checked
+
+Real processes; the key servers' record of draws; the unchanged proofs of rounding, of the schemes and of balanced evaluations, on which the random search stayed far below the bound; modules on pixels; Flower; timing; the log's fold of costs beyond reading.
