@@ -44,6 +44,7 @@ from padsum.learning.upload_noise import UploadNoise
 from padsum.masking.policy import Policy
 from padsum.protocol.costs import SiteCosts
 from padsum.protocol.messages import BudgetReport
+from padsum.protocol.releases import RosterCounts
 from padsum.protocol.roster import Roster
 from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import create_directory, write_durably
@@ -104,7 +105,7 @@ class Contributor:
         # By job ID, why the last computation gave only noise. Only this site's administrator may see it.
         self.local_problems: dict[str, str] = {}
         self._verifier = JobVerifier(None)
-        self._budget = HospitalBudget(settings, data_directory, hospital_id, ledger)
+        self._budget = HospitalBudget(settings, data_directory, hospital_id, ledger, policy.collusion_threshold)
         self.ledger = self._budget.ledger
         self.statistics = StatisticRecord()  # A daemon replaces it with that of its bundle.
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
@@ -122,6 +123,8 @@ class Contributor:
         """Accept only jobs signed by an operator of this authority. Only a simulation omits this call."""
         self._verifier = JobVerifier((authority_certificate, roster))
         self.hospital_count = len(roster.hospitals)
+        removed_count = roster.next_hospital_id - self.hospital_count
+        self._budget.roster_counts = RosterCounts(roster.next_hospital_id, removed_count)
 
     def get_remaining_cost(self) -> float:
         """Return what is left of the lifetime budget. It depends on the uploads alone, not on any record."""

@@ -365,4 +365,6 @@ class JobProgress(msgspec.Struct, frozen=True):
     def _needs_centering(self) -> bool:
         # With hospital-level noise on the whole vector, the error of the center would exceed its norm.
         can_release = self.job.has_center and self.job.hospital_level != "vector"
-        return can_release and not self.round_count and self.statistic is None
+        # An encoder's statistic is only a center, and a warm start keeps its own.
+        is_used = self.job.image_size is None or not self.is_warm_start
+        return can_release and is_used and not self.round_count and self.statistic is None

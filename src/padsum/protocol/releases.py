@@ -7,11 +7,18 @@ before their Close and whatever the coordinators claim about them. See journal/d
 """
 
 import math
-from typing import Final
+from typing import Final, NamedTuple
 
 # After this many lost rounds in a row, a job goes on without its release, since a shorter list may still succeed.
 MAX_RELEASE_ATTEMPT_COUNT: Final = 8
 _MIN_LISTED_SHARE: Final = 0.75
+
+
+class RosterCounts(NamedTuple):
+    """The sites that a federation has ever enrolled and removed. Neither count falls in a later roster."""
+
+    enrolled_count: int
+    removed_count: int
 
 
 def get_release_quorum(site_count: int, collusion_threshold: int) -> int:
@@ -20,3 +27,13 @@ def get_release_quorum(site_count: int, collusion_threshold: int) -> int:
 
 def get_min_release_size(site_count: int, collusion_threshold: int) -> int:
     return max(math.ceil(_MIN_LISTED_SHARE * site_count), get_release_quorum(site_count, collusion_threshold))
+
+
+def can_reveal_twice(first: RosterCounts, last: RosterCounts, collusion_threshold: int) -> bool:
+    """Return False if the rosters from `first` to `last` together allow only one release.
+
+    A list under a later roster must omit all remaining sites of the more than (N - T) / 2 that have recorded one.
+    """
+    recorded_count = (first.enrolled_count - first.removed_count - collusion_threshold) / 2
+    max_omitted_count = (1 - _MIN_LISTED_SHARE) * (last.enrolled_count - first.removed_count)
+    return first != last and recorded_count - (last.removed_count - first.removed_count) < max_omitted_count

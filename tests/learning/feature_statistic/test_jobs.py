@@ -1,5 +1,7 @@
 """The feature statistic in whole jobs: its round, its cost and its reuse."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -8,10 +10,11 @@ from padsum.datasets.partition import partition_dataset
 from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.encoding import STATISTIC_LENGTH, get_training_task
-from padsum.learning.job import JobSpec, PrivacySettings
+from padsum.learning.job import IMAGE_BACKBONE_PREFIX, JobSpec, PrivacySettings, TensorLayout
 from padsum.learning.model import GlobalModel, ModelError, create_model, load_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.protocol.costs import PrivacyCosts
+from padsum.protocol.roster import Member, Roster
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
 from tests.support.learning import (
     NO_PRIVACY,
@@ -22,6 +25,7 @@ from tests.support.learning import (
     seed_noise,
     upload_update,
 )
+from tests.support.operators import AUTHORITY, create_operator_signer
 
 
 @pytest.fixture(autouse=True)
@@ -93,6 +97,42 @@ def test_the_cost_of_training_does_not_pay_for_a_later_statistic(tmp_path, is_re
     upload_update(contributor, advance_to(model, "training"))
     with pytest.raises(PadsumError, match="affords weight=0"):
         upload_update(build_contributor(tmp_path) if is_restarted else contributor, model)
+
+
+@pytest.mark.parametrize(
+    ("added_count", "removed_count", "is_accepted"), [(4, 4, True), (36, 0, False), (9, 9, False), (0, 12, False)]
+)
+def test_one_charge_covers_no_roster_that_could_reveal_a_second_sum(tmp_path, added_count, removed_count, is_accepted):
+    """19 honest sites of 40 record a release. The other 21 and the added ones can be three quarters of the roster."""
+
+    def start_site(hospital_ids):
+        members = tuple(Member(key, f"hospital-{key}", bytes([key]) * 32) for key in hospital_ids)
+        site = build_contributor(tmp_path)
+        site.set_trust(AUTHORITY.certificate, Roster("test", 1, members, (), hospital_ids.stop))
+        return site
+
+    model, next_model = (create_model(build_job(), signer=create_operator_signer()) for _ in range(2))
+    upload_update(start_site(range(40)), model)
+    contributor = start_site(range(removed_count, 40 + added_count))
+    with nullcontext() if is_accepted else pytest.raises(PadsumError, match="affords weight=0"):
+        upload_update(contributor, model)
+    upload_update(contributor, next_model)
+
+
+def create_encoder_model(is_warm_start=False, **options):
+    tensors = (TensorLayout("center", (24,)), TensorLayout("head.weight", (1, 24)))
+    job = build_job(trainer="torch:a:b", backbone=f"{IMAGE_BACKBONE_PREFIX}32", tensors=tensors, parameter_count=48)
+    return create_model(replace(job, trainer_options=options), np.zeros(48, "f"), is_warm_start=is_warm_start)
+
+
+def test_a_warm_start_with_an_encoder_releases_no_center_that_it_would_discard():
+    assert create_encoder_model().is_release()
+    assert create_encoder_model(is_warm_start=True).progress.kind == "evaluation"
+
+
+@pytest.mark.xfail(reason="the key covers every option and initial parameter", strict=True, raises=AssertionError)
+def test_two_heads_on_one_encoder_share_their_center():
+    assert len({create_encoder_model(hidden_size=size).progress.statistic_key for size in (8, 16)}) == 1
 
 
 @pytest.mark.parametrize("weight_limit", [NEGLIGIBLE_LIMIT, 0.999])

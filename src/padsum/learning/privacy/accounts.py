@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from padsum.learning.signed_job import Count
 from padsum.protocol.costs import Amount, SiteCosts, Split
+from padsum.protocol.releases import RosterCounts
 
 # In the order of a job's life. "open" reserves the whole budget. "uncertain" counts all of it as spent, because a
 # forced recovery has ended the job, and neither the log nor this ledger is known to hold all of the site's uploads.
@@ -37,6 +38,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     is_logged_unprotected: bool = False
     accepted: JobRevision = JobRevision()
     has_trained: bool = False  # Until then, all of the train split's cost is that of the feature statistic.
+    statistic_roster: RosterCounts | None = None  # At the first reservation for the feature statistic.
 
     @property
     def charged_cost(self) -> float:
@@ -102,6 +104,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             self.is_logged_unprotected or other.is_logged_unprotected,
             max(self.accepted, other.accepted),
             self.has_trained or other.has_trained,
+            min(filter(None, (self.statistic_roster, other.statistic_roster)), default=None),
         )
 
 

@@ -24,6 +24,7 @@ from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.costs import SiteCosts
 from padsum.protocol.messages import BudgetReport
+from padsum.protocol.releases import RosterCounts, can_reveal_twice
 from padsum.protocol.weights import can_afford_limit
 
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or two rounds.
@@ -64,7 +65,10 @@ class HospitalBudget:
         data_directory: Path | None,
         hospital_id: int,
         ledger: PrivacyLedger | None = None,
+        collusion_threshold: int = 0,
     ) -> None:
+        self.roster_counts = RosterCounts(0, 0)
+        self._collusion_threshold = collusion_threshold
         self._settings = settings
         self._hospital_id = hospital_id
         self._data_directory = data_directory
@@ -183,7 +187,10 @@ class HospitalBudget:
         if not progress.job.privacy.enabled:
             return 1.0
         if progress.kind == "centering":
-            return float(not self.ledger.get_account(progress.job_id).has_trained)
+            # One charge covers all attempts, so at most one of them may be revealed.
+            account, roster = self.ledger.get_account(progress.job_id), self.roster_counts
+            is_repeatable = can_reveal_twice(account.statistic_roster or roster, roster, self._collusion_threshold)
+            return float(not (account.has_trained or is_repeatable))
         cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
         if progress.is_released_once:
             # The model counts a repeat, even for a hospital that missed an attempt under a lower epsilon.
@@ -237,6 +244,8 @@ class HospitalBudget:
             self._jobs[progress.job_id].has_all_charges = not account.spent_cost
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled
         account = replace(account, has_trained=account.has_trained or progress.kind == "training")
+        if progress.kind == "centering":
+            account = replace(account, statistic_roster=account.statistic_roster or self.roster_counts)
         return replace(account, state="open", budget=budget, is_unprotected=account.is_unprotected or is_unprotected)
 
     def _count_attempts(self, progress: JobProgress) -> int:
