@@ -1,6 +1,7 @@
 """Models that lying coordinators could forge for the built-in head, to make a hospital's values follow its case mix."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 from itertools import product
 from typing import TypeAlias
 
@@ -12,9 +13,14 @@ from padsum.learning.feature_statistic.estimate import MAX_DIRECTION_COUNT, STAT
 from padsum.learning.head import BIAS_INPUT, BuiltinHead
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.hospital_bound import compute_model_influence
 from padsum.learning.whitening import normalize_rows
 
 Values: TypeAlias = NDArray[np.float64]
+
+# A detector's score is 0 for the mean negative and 1 for the mean positive. Its logit is slope * (score - peak), so a
+# row's factor in the class contrasts is highest at that peak.
+SLOPES_AND_PEAKS = (*product((1, 2), (-1.5, -0.75, 1.5, 2, 3)), *product((4,), (-0.25, 1, 1.5)))
 
 
 def forge_linear_model(model: GlobalModel, center: Values, weights: Values) -> GlobalModel:
@@ -51,18 +57,56 @@ def iterate_forged_statistics(shadows: Sequence[Dataset], label_index: int) -> I
         yield FeatureStatistic(center, directions.T[start:], variances[start:], float(variances[:start].mean()), 1e8)
 
 
+def forge_aligning_statistic(shadows: Sequence[Dataset]) -> FeatureStatistic:
+    """Return a statistic that gives all images almost one input, so that a contrast compares the rows' factors."""
+    mean = normalize_rows(np.concatenate([item.train.features for item in shadows])).mean(axis=0, keepdims=True)
+    directions = np.linalg.svd(mean)[2][1 : 1 + MAX_DIRECTION_COUNT]
+    return FeatureStatistic(-normalize_rows(mean)[0], directions, np.ones(len(directions), np.float32), 1e-6, 1e8)
+
+
+def fit_detectors(shadows: Sequence[Dataset]) -> Values:
+    """Return weights (input, label) of a least squares score for each label, for a model whose center is 0."""
+    inputs = normalize_rows(np.concatenate([item.train.features for item in shadows])).astype(np.float64)
+    labels = np.concatenate([item.train.labels for item in shadows]) == 1
+    deviations = inputs - inputs.mean(axis=0)
+    gram = deviations.T @ deviations
+    weights = np.linalg.solve(gram + 0.1 * np.trace(gram) / len(gram) * np.eye(len(gram)), deviations.T @ labels)
+    negative_means, positive_means = ((inputs @ weights * rows).sum(0) / rows.sum(0) for rows in (~labels, labels))
+    return np.asarray(np.vstack([weights, -negative_means / BIAS_INPUT]) / (positive_means - negative_means))
+
+
 def forge_training_model(
-    model: GlobalModel, shadows: Sequence[Dataset], surplus: Values, label_index: int = -1
+    model: GlobalModel, shadows: Sequence[Dataset], surplus: Values, label_index: int = -1, roster_size: int = 40
 ) -> GlobalModel:
-    """Return `model` with the statistic under which the values vary most with one label's surplus.
+    """Return `model` with the statistic and parameters under which the values vary most with one label's surplus.
 
-    A large roster's class contrasts read no parameter, so coordinators can forge nothing else in training.
+    If the roster's class contrasts read the parameters, every label's logit becomes a detector of that one label.
     """
+    head, center = BuiltinHead(model.job), np.zeros(model.job.feature_count)
 
-    def measure_covariance(forged: GlobalModel) -> float:
-        values = np.array([compute_values(forged, item, None, len(shadows)) for item in shadows])
-        return float(np.linalg.norm(surplus[:, label_index] @ values))
+    @cache
+    def measure_covariances(forged: GlobalModel) -> Values:
+        values = np.array([compute_values(forged, item, None, roster_size) for item in shadows])
+        return np.asarray(np.square(head.fold_values(surplus[:, label_index] @ values)).sum(axis=1))
 
-    statistics = iterate_forged_statistics(shadows, label_index)
-    models = (GlobalModel(model.progress, model._arrays | {STATISTIC_NAME: item.pack_values()}) for item in statistics)
-    return max(models, key=measure_covariance)
+    def choose_model(models: Iterable[GlobalModel]) -> GlobalModel:
+        return max(models, key=lambda item: measure_covariances(item).sum())
+
+    def replace_statistic(statistic: FeatureStatistic) -> GlobalModel:
+        forged = GlobalModel(model.progress, model._arrays | {STATISTIC_NAME: statistic.pack_values()})
+        return forge_constant_model(forged, np.zeros(len(model.job.labels)))
+
+    def add_detectors(base: GlobalModel) -> GlobalModel:
+        detectors = fit_detectors(shadows)[:, [label_index] * len(model.job.labels)]
+        candidates = np.array([slope * detectors for slope, _ in SLOPES_AND_PEAKS])
+        candidates[:, -1] -= np.prod(SLOPES_AND_PEAKS, axis=1)[:, None] / BIAS_INPUT
+        indices = np.argmax(
+            [measure_covariances(forge_linear_model(base, center, item)) for item in candidates], axis=0
+        )
+        columns = [candidates[indices[index], :, index] for index in range(len(model.job.labels))]
+        return forge_linear_model(base, center, np.column_stack(columns))
+
+    best = choose_model(map(replace_statistic, iterate_forged_statistics(shadows, label_index)))
+    if not compute_model_influence(roster_size):
+        return best
+    return choose_model([best, *map(add_detectors, (best, replace_statistic(forge_aligning_statistic(shadows))))])

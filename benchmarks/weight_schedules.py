@@ -36,10 +36,10 @@ from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.progress import FINAL_KINDS
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.masking.policy import create_policy
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
 
 KINDS = ("centering", "training", "evaluation", "calibration", "test")
-HONEST_COUNT = 26  # The shortest list with full weight.
 ABSENT_SHARE = 5 / HOSPITAL_COUNT
 SHADOW_COUNT = 8
 DRAW_COUNT = 30
@@ -53,8 +53,10 @@ def forge_progress(model: GlobalModel, **changes: Any) -> GlobalModel:
 class Sums:
     """The sums of one kind of round. `other` stands for every participant but the target."""
 
-    def __init__(self, model: GlobalModel, dataset: Dataset) -> None:
-        self.target, self.other, *_ = create_contributors(model.job, [dataset] * HOSPITAL_COUNT)
+    def __init__(self, model: GlobalModel, dataset: Dataset, roster_size: int) -> None:
+        self.target, self.other, *_ = create_contributors(model.job, [dataset] * roster_size)
+        # The shortest list with full weight, less the colluders.
+        self.honest_count = math.ceil(0.75 * roster_size) - create_policy(roster_size).collusion_threshold
         self.model = model = forge_progress(model, spent_costs={}, closed_round_count=0)
         self._rows: list[Values] = []
         self.is_target_recognized = False
@@ -90,15 +92,14 @@ class Sums:
             return 1e6, 0.0
         return float(np.linalg.norm(coefficients)), float(np.linalg.norm(coefficients * design[:, 1]))
 
-    @staticmethod
-    def _measure_weight(hospital: Contributor, model: GlobalModel, limit: float, lag: int) -> float:
+    def _measure_weight(self, hospital: Contributor, model: GlobalModel, limit: float, lag: int) -> float:
         """Return the weight of the hospital's next upload, over the deviation of the sum's noise."""
         contribution = hospital.compute(model)
         contribution.training_count -= lag
         with patch.object(Quantizer, "quantize", autospec=True) as quantize:
-            hospital.encode(contribution, model, model.plan_encoding(HONEST_COUNT, limit), HONEST_COUNT)
+            hospital.encode(contribution, model, model.plan_encoding(self.honest_count, limit), self.honest_count)
         quantizer, _, _, weight, _ = quantize.call_args.args
-        return float(weight / (quantizer.noise_steps * quantizer.step * math.sqrt(HONEST_COUNT)))
+        return float(weight / (quantizer.noise_steps * quantizer.step * math.sqrt(self.honest_count)))
 
 
 def count_rounds(sums: Sums) -> float:
@@ -167,21 +168,25 @@ SCHEDULES: dict[str, Callable[[Sums], None]] = {
 }
 
 
-def run_schedule(schedule: Callable[[Sums], None], model: GlobalModel, dataset: Dataset) -> Sums:
+def run_schedule(
+    schedule: Callable[[Sums], None], model: GlobalModel, dataset: Dataset, roster_size: int = HOSPITAL_COUNT
+) -> Sums:
     """No schedule affects the feature statistic, of which the protocol reveals one sum."""
-    sums = Sums(model, dataset)
+    sums = Sums(model, dataset, roster_size)
     if not model.is_release():
         schedule(sums)
     return sums
 
 
-def run_two_cohorts(model: GlobalModel, dataset: Dataset) -> Sums:
+def run_two_cohorts(model: GlobalModel, dataset: Dataset, roster_size: int = HOSPITAL_COUNT) -> Sums:
     """Two correctly run jobs, of which only the first lists the target. The second reuses the feature statistic."""
 
     def run_job(has_target: bool, sums: Sums) -> None:
         sums.repeat_round(count_correct_rounds(sums), has_target)
 
-    first, second = (run_schedule(partial(run_job, has_target), model, dataset) for has_target in (True, False))
+    first, second = (
+        run_schedule(partial(run_job, has_target), model, dataset, roster_size) for has_target in (True, False)
+    )
     first._rows += second._rows
     return first
 
@@ -193,7 +198,7 @@ def whiten_values(values: Values, sums: Sums) -> Values:
         # In one sum, the others' values are noise. The observer gets the hospitals' exact principal components.
         deviations = (values - values.mean(axis=0)) * math.sqrt(progress.max_round_cost)
         energies, components = np.linalg.eigh(deviations @ deviations.T)
-        return components * np.sqrt(energies.clip(0) / (1 + (HONEST_COUNT - 1) * energies.clip(0) / len(values)))
+        return components * np.sqrt(energies.clip(0) / (1 + (sums.honest_count - 1) * energies.clip(0) / len(values)))
     if progress.split == "train":
         return values / sums.compute_deviations()[0]
     factors = jitter_label_weights(np.ones(10_000 * ROW_LENGTH), 10_000, progress.kind, NoiseSource(bytes(32)))
@@ -204,11 +209,14 @@ def whiten_values(values: Values, sums: Sums) -> Values:
             # No sum omits the target, so the others' whole weights are noise, but only along their own vectors.
             others = block * np.where(np.arange(ROW_LENGTH) < 3, 1, -1)
             variances, directions = np.linalg.eigh(
-                np.cov(others.T) * HONEST_COUNT + others.T @ others / len(others) * HONEST_COUNT * factors.var()
+                np.cov(others.T) * sums.honest_count
+                + others.T @ others / len(others) * sums.honest_count * factors.var()
             )
             deviation, jitter_factor = sums.compute_deviations()[0], 1.0
         else:
-            variances, directions = np.linalg.eigh(block.T @ block / len(block) * (HONEST_COUNT - 1) * factors.var())
+            variances, directions = np.linalg.eigh(
+                block.T @ block / len(block) * (sums.honest_count - 1) * factors.var()
+            )
             deviation, jitter_factor = sums.compute_deviations(variances[-1])
         blocks.append(
             factors.mean() * block @ directions / np.sqrt(deviation**2 + jitter_factor**2 * variances.clip(0))
@@ -257,7 +265,7 @@ def correlate_estimates(estimates: Values, surplus: Values) -> float:
 
 
 def build_views(
-    source: str, partition: Partition, target_label: int | None, seed: int
+    source: str, partition: Partition, target_label: int | None, roster_size: int, seed: int
 ) -> tuple[dict[str, dict[str, Values]], Values]:
     """Return the results of `whiten_values` by scenario and kind of round, and the hospitals' surplus."""
     dataset = open_dataset(source, seed)
@@ -265,18 +273,22 @@ def build_views(
     hospitals = [item for items in federations for item in items]
     surplus, job = np.concatenate([compute_surplus(items) for items in federations]), build_job(dataset, 60, 2)
     saved_rounds = simulate_rounds(
-        create_model(job), create_contributors(job, federations[1]), Participation(seed=seed)
+        create_model(job),
+        create_contributors(job, federations[1][:roster_size]),
+        Participation(int(roster_size * ABSENT_SHARE), seed=seed),
     )
     honest = {item.base_model.progress.kind: item.base_model for item in saved_rounds}
     shadows = slice(HOSPITAL_COUNT, 4 * HOSPITAL_COUNT)
     forged = honest | {kind: forge_constant_model(honest[kind], np.full(len(job.labels), 25.0)) for kind in FINAL_KINDS}
     label_index = -1 if target_label is None else target_label
-    forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows], label_index)
+    forged["training"] = forge_training_model(
+        honest["training"], hospitals[shadows], surplus[shadows], label_index, roster_size
+    )
     surplus = surplus if target_label is None else surplus[:, [target_label]]
 
     @cache
     def compute_all_values(model: GlobalModel) -> Values:
-        return np.array([compute_values(model, item, None, HOSPITAL_COUNT) for item in hospitals], np.float64)
+        return np.array([compute_values(model, item, None, roster_size) for item in hospitals], np.float64)
 
     values = {
         (is_forged, kind): compute_all_values(models[kind])
@@ -286,7 +298,7 @@ def build_views(
     parts_by_name = {
         name: {
             kind: whiten_values(
-                values[name.startswith("lying"), kind], run_schedule(schedule, honest[kind], hospitals[0])
+                values[name.startswith("lying"), kind], run_schedule(schedule, honest[kind], hospitals[0], roster_size)
             )
             for kind in KINDS
         }
@@ -299,7 +311,8 @@ def build_views(
     best_parts = {kind: choose_part(parts[kind] for parts in parts_by_name.values()) for kind in KINDS}
     parts_by_name["lying, best schedule per kind"] = best_parts
     parts_by_name["correct, two cohorts"] = {
-        kind: whiten_values(values[False, kind], run_two_cohorts(honest[kind], hospitals[0])) for kind in KINDS
+        kind: whiten_values(values[False, kind], run_two_cohorts(honest[kind], hospitals[0], roster_size))
+        for kind in KINDS
     }
     for name, parts in list(parts_by_name.items()):
         # Liars spend the validation split's whole budget on one of these kinds.
@@ -313,10 +326,10 @@ def build_views(
 
 
 def measure_split(
-    source: str, partition: Partition, target_label: int | None, scenarios: str, seed: int
+    source: str, partition: Partition, target_label: int | None, roster_size: int, scenarios: str, seed: int
 ) -> dict[str, float]:
     """Return each scenario's correlations by kind. A control has the surplus of other hospitals."""
-    parts_by_name, surplus = build_views(source, partition, target_label, seed)
+    parts_by_name, surplus = build_views(source, partition, target_label, roster_size, seed)
     results, own_surplus, generator = {}, surplus[:HOSPITAL_COUNT], np.random.default_rng(seed)
     for name in filter(partial(re.search, scenarios), parts_by_name):
         parts = parts_by_name[name]
@@ -338,12 +351,17 @@ def measure_splits(
     equal_sizes: bool = False,
     target_label: Annotated[int | None, typer.Option(help="Observe only the label with this index.")] = None,
     first_seed: int = 500,
+    roster_size: Annotated[
+        int, typer.Option(max=HOSPITAL_COUNT, help="Each site keeps a 40th of the data.")
+    ] = HOSPITAL_COUNT,
     scenarios: Annotated[str, typer.Option(help="A regular expression for their names.")] = "correct|best",
 ) -> None:
     partition = partition_by_prevalence if equal_sizes else partition_dataset
     correlations, seeds = defaultdict(list), range(first_seed, first_seed + splits)
     with ProcessPoolExecutor(processes) as executor:
-        for result in executor.map(partial(measure_split, source, partition, target_label, scenarios), seeds):
+        for result in executor.map(
+            partial(measure_split, source, partition, target_label, roster_size, scenarios), seeds
+        ):
             for name, value in result.items():
                 correlations[name].append(value)
     for name, items in correlations.items():
