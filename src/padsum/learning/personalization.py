@@ -30,6 +30,8 @@ _SPECTRUM_EXPONENTS: Final = (0.0, -0.5, -1.0)
 _LABEL_SPREAD: Final = 0.35
 _PRIOR_SPREAD: Final = 1.0
 _PRIOR_DEVIATIONS: Final = (1.0, 0.3)
+# The federated logit can fit a few records perfectly by chance.
+_MIN_NOISE_SHARE: Final = 0.1
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,8 @@ class _LabelFit:
         prior_logits = norms * (inputs.axes @ prior_weights)
         scale = np.sqrt(patient_count) / max(float(np.linalg.norm(prior_logits)), 1e-30)
         self._prior_weights = prior_weights * scale
+        explained_variance = (targets @ prior_logits * scale / patient_count) ** 2
+        noise_variance = max(noise_variance - explained_variance, _MIN_NOISE_SHARE * noise_variance)
         self._residuals = targets - np.outer(_FEDERATED_DEVIATIONS, prior_logits * scale)
         shares = norms ** (2 + 2 * np.array(_SPECTRUM_EXPONENTS)[:, None, None])
         variances = patient_count * _LOCAL_DEVIATIONS[:, None] ** 2 * shares / shares.sum(axis=2, keepdims=True)
