@@ -70,6 +70,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [released-formats](decisions/released-formats.md) | Fixtures of the release, and installation |
 | | [staged-upgrade](decisions/staged-upgrade.md), [signed-addresses](decisions/signed-addresses.md) | Servers first; addresses in the roster |
 | | [recovery-and-retention](decisions/recovery-and-retention.md), [status-gaps](decisions/status-gaps.md) | What `recover` and `prune` keep; what the status missed |
+| | [late-jobs](decisions/late-jobs.md) | A late job is never healthy |
 | | [one-live-format](decisions/one-live-format.md) | Hashes of stored bytes, frozen model formats, and no downgrade |
 | | [read-errors](decisions/read-errors.md), [replica-lag](decisions/replica-lag.md), [unverified-logs](decisions/unverified-logs.md) | Failed reads; health by progress; hospitals compare each generation's log |
 | | [declared-key-facts](decisions/declared-key-facts.md), [hubs-in-the-roster](decisions/hubs-in-the-roster.md) | Swap, key age and hubs are stated, not assumed |

@@ -40,3 +40,14 @@ The difference is within the noise. The split added code: `Leader` fell from 477
 - `LogState.job`, `Leader.job` and `Hospital.job` mark every place that needs routing. Session messages and plans name no job; log entries do.
 - A new job replaces its predecessor, and continues its version numbers. A hospital's first version of a job must follow all that it has stored.
 - The search for hospitals that spoil sums, the stock's lifetime threshold, the fence and `padsum verify`'s order of versions are shared.
+
+## Speed after the whole restructuring
+
+`reference`, cut to 60 s, in three alternating runs on an idle 32-core AMD EPYC:
+
+| Commit | Updates per hour | CPU per update, ms |
+|---|---|---|
+| `ac01ed3` | 155,520; 156,900; 157,320 | 79; 67; 78 |
+| `79c3d14` | 156,060; 157,440; 156,960 | 71; 70; 73 |
+
+Neither figure differs beyond the old range.

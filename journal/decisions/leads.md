@@ -7,7 +7,6 @@ issue yet. Remove a lead when it has been tried.
 
 - The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
   It now repeats its start after one. Release 0.1.0 also once reported no healthy replicas at its first start.
-- `test_second_upgrade_repeats_the_job_changes_of_the_first` once timed out for 0.2.0 on an overloaded machine, before every site had asked for the job update. Its logs were lost, and four repeats passed.
 - Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
 - In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
 - `recover --discard-job` is untested while the model's holder is offline.
@@ -17,9 +16,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Membership and sites**
 
-- Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
-- A recovery also charges sites that had refused the job.
-- After job extensions, a running hospital's ledger exceeded the status's cost, within its budget. Reservations are the likely cause.
 
 **Key**
 
@@ -29,10 +25,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
-- A Flower array that starts as integers, such as a bias of `np.array([0])`, stays local even if `fit` returns floating-point values for it.
-- Without `get_parameters`, a bfloat16 model may end the search for variances silently.
-- SIGTERM may wait for a hospital's search for variances. A job's pinned source file may fail to load once it is moved.
-- A synthetic DICOM image of a checkerboard over vertical stripes, with twice as many rows as columns, is refused as sheared. The precision of JPEG-LS and JPEG 2000 streams is not checked.
+- A job's pinned source file may fail to load once it is moved.
 - In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
 **Not covered by any recorded history:** power failures, hung reads, clock jumps, large models, the graph scheme, exhausted inodes, and 100 hospitals or more.

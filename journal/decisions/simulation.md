@@ -137,3 +137,16 @@ On 10 cores of a loaded AMD EPYC, at about 1,100 seeds per minute:
 - **711118 was a false alarm.** The progress timeout is documented to start after the last quarantine, but it was computed when the
   faults ended. A round that was still open then put a link into quarantine for 60 s. With 12 hospitals, all of them needed and a complete graph,
   rounds resumed after 62 s. The timeout is now computed at each check.
+
+## Real jobs, ledgers and consent
+
+The simulation ran none of the privacy accounting. `--learning` now runs it, beside the tiny model rather than instead of it: a seed takes about 4 CPU-seconds,
+and the tiny model's recorded history is what checks the final model against every saved round.
+
+The checker takes a cost from the weight and noise that reach the quantizer, since a check that reads the ledger cannot find an undercount.
+264 seeds passed, with 29 forced recoveries, and four planted bugs are found. The mode also found that checksummed files encoded a log entry again, so that a
+restarted hospital would have vetoed an intact log.
+
+- A seed saves only about eight rounds, so a lifetime epsilon of 14 was never reached, and a planted bug in the admission passed. The limit is now 9.5, which refuses the second job.
+- Consent was first checked when an update was encoded. That precedes the last reading of the decisions, so it is now checked when the upload is sent.
+- A hospital's bundle never goes back in time here. With an old bundle and lying coordinators, no code can keep the budget.
