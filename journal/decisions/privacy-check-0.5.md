@@ -5,7 +5,7 @@ Its own repairs have had no second check.
 
 ## Method
 
-- **Class contrasts.** Hill climbing over class masses, directions, missing labels, one to three images and arbitrary model factors, with 1 to 14 labels: 480,000 pairs of data sets at K = 28.
+- **Class contrasts.** Hill climbing over class masses, directions, missing labels, one to three images and arbitrary model factors, with 1 to 14 labels: 480,000 pairs of data sets at K = 28, and 160,000 at K = 17.
 - **Whole jobs.** Two real contributors with ledgers on disk, whose data differ by one patient, got the same forged schedule: versions in any order, forged parameters, centers, moments and costs,
   restarts, and rosters of 12, 14 and 40. It covered the head, modules and opaque trainers, all levels, blocks, 4 and 2 bits, and non-finite features. The squared distances of their values,
   in units of the noise, were compared with the charges: 393 jobs, 13,818 uploads. A first run showed ratios up to 6.8 in statistic rounds, because the two sites had drawn different secret factors. That was an error of the check.
@@ -46,6 +46,8 @@ AUCs are means of three paired seeds of the cohort of `benchmarks/joining.py` wi
 | A quarter, with overlapping classes | 0.23 | 0.18 | 0.14 | 0.29 | 0.41 | | |
 
 With a secret order, the kept pairs mostly come from one random class, whatever the prevalence. A rare class that comes first is still kept whole, and that cell stays above the aim of 0.3.
+A list of 26 gives 0.44 there, a roster of 12 gives 0.49, and 200 patients among 25 sites of 20 give 0.48 under the old rule and the new one.
+Sites of 500 patients pay most: 0.694 to 0.676 with three labels (one seed), which no longer beats nine in ten hospitals alone. Always keeping 150 pairs instead of 100 gave 0.684, but took the second and fourth cells to 0.33 and 0.44.
 A cap that follows the typical site's size would cost less, but needs an earlier round, whose result coordinators could forge.
 
 ## Other finds
@@ -59,7 +61,17 @@ Two heads on one encoder still release two centers, whose difference can reveal 
 ## The case-mix figures
 
 The manual's table follows from its measurements, and admits where the aims are missed. The estimators are those of 0.4.0, but the scenarios are weaker in two ways.
-A correct job has five evaluations and one calibration instead of eight and four, which is realistic and was applied to both releases. The search for forged parameters is gone, so rosters below 16 are unmeasured against liars.
+A correct job has five evaluations and one calibration instead of eight and four, which is realistic and was applied to both releases. The search for forged parameters is gone, although rosters below 16 read them.
+A search over 24 detectors of one label gave these correlations from training alone, at the weights of 12 hospitals (equal sizes, two seeds):
+
+| Labels | 0.4.0 | Now |
+|---|---|---|
+| One at 2% | 0.11, 0.28 | 0.30, 0.24 |
+| 14 correlated | 0.67, 0.78 | 0.67, 0.71 |
+| 14 independent | 0.08, 0.21 | **0.58, 0.55** |
+
+The last row misses the aim of at most 0.03 more than 0.4.0, and is not repaired: every column subtracts a mean of all classes, so each can detect the chosen label.
+With 40 hospitals, `weight_schedules.py` gave that cohort 0.19 over all rounds against 0.21 in 0.4.0 (two seeds), and 0.25 against 0.32 at twice the separation (three).
 
 ## The ledger's weakenings
 
@@ -68,4 +80,4 @@ The exemption for rehearsals also matches a real site that moves to a spare bund
 
 ## Not checked
 
-Real processes; the key servers' record of draws; the unchanged proofs of rounding, of the schemes and of balanced evaluations, on which the random search stayed far below the bound; modules on pixels; Flower; timing; the log's fold of costs beyond reading.
+Real processes; the key servers' record of draws; the unchanged proofs of rounding, of the schemes and of balanced evaluations, on which the random search stayed far below the bound; modules on pixels; Flower; timing; the log's fold of costs beyond reading; any mechanism that was added after this entry.

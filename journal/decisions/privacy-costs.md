@@ -76,7 +76,7 @@ The attempts at the statistic round count once, because holders unmask at most o
 | A recovery loses a whole job, and a site loses all three copies | Other hospitals' reports charged every site | **Nothing charges that site**, unless the remaining log lists it. The threat model says so |
 | Coordinators cannot spend a lifetime budget by a false claim | The claim counted while the model held it | It counts until `padsum site confirm-ledger`. That is availability, which was never promised against them |
 
-So the stated guarantees hold, and two unstated ones now rest on the bundle and the data set in place of other parties. The author made this argument; it has had no independent check.
+So the stated guarantees hold, and two unstated ones now rest on the bundle and the data set in place of other parties. The author made this argument, and [another model checked it](privacy-check-0.5.md#the-ledgers-weakenings).
 
 ## Cost
 

@@ -9,7 +9,9 @@ import pytest
 from benchmarks import forged_models
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
 from benchmarks.lying_schedules import compute_surplus
+from padsum.datasets.dataset import Examples
 from padsum.learning.balancing import jitter_label_weights
+from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model
@@ -84,3 +86,15 @@ def test_large_roster_of_small_sites_has_defined_evaluations():
     job = build_job(dataset, 60)
     progress = simulate_job(job, dataset, 40)[-1].model.progress
     assert sum(item.mean_auc is not None for item in progress.evaluations) >= 4
+
+
+@pytest.mark.xfail(reason="each column subtracts a mean of all classes", strict=True, raises=AssertionError)
+def test_columns_of_independent_labels_hide_the_prevalence_of_a_recognizable_one():
+    dataset, generator, columns = build_dataset(5, 3), np.random.default_rng(0), []
+    model = advance_to(create_model(build_job(dataset, 40, 2)), "training")
+    for prevalence in (0.05, 0.8):
+        labels = (generator.random((40_000, 3)) < [0.3, 0.3, prevalence]).astype(np.int8)
+        train = Examples(np.eye(dataset.feature_count, dtype="f")[labels[:, 2]], labels)
+        values = compute_values(model, dataclasses.replace(dataset, train=train), None, 40)
+        columns.append(BuiltinHead(model.job).fold_values(values)[:2])
+    assert np.linalg.norm(columns[0] - columns[1], axis=1).max() < 0.3
