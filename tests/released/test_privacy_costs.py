@@ -17,7 +17,8 @@ from padsum.legacy.costs import upgrade_costs
 from padsum.legacy.model.replay import FrozenModel
 from padsum.legacy.model.signed_job import ParticipationCosts, SignedJob
 from padsum.protocol.costs import PrivacyCosts
-from padsum.protocol.log import CostsMigrated, Entry, JobChanged, LogRecovered, ModelVersion, RoundAbandoned
+from padsum.protocol.log import CostsMigrated, Entry, JobChanged, LogRecovered, LogState, ModelVersion, RoundAbandoned
+from padsum.protocol.log_transitions import apply_body
 from padsum.replication.errors import BlobUnavailableError, DiskReadError
 from tests.released.test_replays import REPLAYS
 
@@ -124,9 +125,17 @@ async def end_job(models, stored_models, **state_fields):
 async def test_upgrade_charges_and_abandons_a_closed_round_and_stops_the_job():
     model = build_model(spent_costs={}, participation={})
     models = mock.AsyncMock(**{"get_history.return_value.model": model})
-    migration, abandoned, stop = await end_job(models, [model], active_round_ids=(7,), closed_round_count=1)
+    abandoned, stop, migration = await end_job(models, [model], active_round_ids=(7,), closed_round_count=1)
     assert migration.privacy_costs.get_job_cost(model.job_id) == model.frozen.progress.max_round_cost
     assert (abandoned, stop) == (RoundAbandoned(7, mock.ANY), JobChanged("stopped", model.digest, False, model.job_id))
+
+
+async def test_recovery_after_the_upgrade_of_an_old_log_marks_its_job_as_lost():
+    model, state = build_model(), LogState()
+    models = mock.AsyncMock(**{"get_history.return_value.model": model})
+    for body in (*await end_job(models, [model], active_round_ids=(), closed_round_count=0), LogRecovered(9, True)):
+        state = apply_body(state, Entry(state.index + 1, b"", 1, 0, 0.0, body))
+    assert state.privacy_costs.jobs[model.job_id].state == "lost"
 
 
 async def test_discarded_job_keeps_the_earlier_costs_and_waits_while_they_are_unreadable(monkeypatch):

@@ -43,7 +43,8 @@ async def end_interrupted_job(
             raise
     if not (is_recovered or isinstance(model, ReplayedModel)):
         return
-    if not state.privacy_costs.jobs and (costs := await _read_earlier_costs(state, archive, is_recovered)):
+    costs = None if state.privacy_costs.jobs else await _read_earlier_costs(state, archive, is_recovered)
+    if costs and is_recovered:
         await leadership.commit(CostsMigrated(costs))
     for round_id in state.job.active_round_ids:
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job"))
@@ -51,6 +52,10 @@ async def end_interrupted_job(
         await leadership.commit(JobChanged("stopped", b"", is_new_job=False))
     elif state.job.status != "stopped" or not is_stored:
         await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
+    if costs and not is_recovered:
+        # After the stop, which would close the job's costs. No hospital has compared this log yet, so they stay open
+        # until the next job, and a forced recovery before that marks them as lost.
+        await leadership.commit(CostsMigrated(costs))
 
 
 async def _is_loss_accepted(state: LogState, models: ModelStore, model: Model | None) -> bool:
@@ -72,8 +77,10 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
         if isinstance(model := await find_last_model(archive, job), ReplayedModel):
             fields = upgrade_costs(model.frozen.progress, state.job.closed_round_count if job is jobs[-1] else 0)
             costs = msgspec.convert(fields, dict[str, JobCosts])
-            is_interrupted = is_recovered and job is jobs[-1] and job.status != "stopped"
-            if is_interrupted or model.digest != job.version_digest:
+            is_interrupted = job is jobs[-1] and job.status != "stopped"
+            if (is_interrupted and is_recovered) or model.digest != job.version_digest:
                 costs[model.job_id] = replace(costs[model.job_id], state="lost")
+            elif is_interrupted:
+                costs[model.job_id] = replace(costs[model.job_id], state="open")
             return PrivacyCosts(costs)
     return None
