@@ -37,17 +37,33 @@ def forge_constant_model(model: GlobalModel, logits: Values) -> GlobalModel:
     return forge_linear_model(model, np.full(model.job.feature_count, 1000.0), weights)
 
 
+def measure_features(shadows: Sequence[Dataset], label_index: int) -> tuple[Values, Values, Values, Values]:
+    """Return the unit features' mean and covariance, each label's shift of that mean, and one label's discriminant."""
+    features = normalize_rows(np.concatenate([item.train.features for item in shadows]))
+    is_positive = np.concatenate([item.train.labels for item in shadows]).T == 1
+    mean, covariance, identity = features.mean(axis=0), np.cov(features.T), np.eye(features.shape[1])
+    shifts = np.array([features[rows].mean(axis=0) - mean for rows in is_positive])
+    detector = np.linalg.solve(covariance + 0.1 * np.diag(covariance).mean() * identity, shifts[label_index])
+    return mean, covariance, shifts, detector
+
+
+def iterate_forged_directions(
+    model: GlobalModel, shadows: Sequence[Dataset], label_index: int
+) -> Iterator[GlobalModel]:
+    """Yield models that give all pairs full weight, or only those that are alike along one direction."""
+    mean, covariance, shifts, detector = measure_features(shadows, label_index)
+    yield model
+    for weights in (0 * mean, mean, shifts, shifts[label_index], detector, *np.linalg.eigh(covariance)[1].T[-2:]):
+        yield forge_linear_model(model, mean, np.pad(np.broadcast_to(weights, shifts.shape).T, ((0, 1), (0, 0))))
+
+
 def iterate_forged_statistics(shadows: Sequence[Dataset], label_index: int) -> Iterator[FeatureStatistic]:
     """Yield displaced centers, with covariances that make hospitals damp all directions but those of a label.
 
     Each claims enough pairs for full whitening. One has a flat spectrum, which whitens nothing at the highest norm.
     """
-    features = normalize_rows(np.concatenate([item.train.features for item in shadows]))
-    is_positive = np.concatenate([item.train.labels for item in shadows]).T == 1
-    mean, covariance, identity = features.mean(axis=0), np.cov(features.T), np.eye(features.shape[1])
-    shifts = np.array([features[rows].mean(axis=0) - mean for rows in is_positive])
-    shift = shifts[label_index]
-    detector = np.linalg.solve(covariance + 0.1 * np.diag(covariance).mean() * identity, shift)
+    mean, covariance, shifts, detector = measure_features(shadows, label_index)
+    shift, identity = shifts[label_index], np.eye(len(mean))
     projections = [identity - np.linalg.pinv(rows) @ rows for rows in (shift[None], detector[None], shifts)]
     unit_mean, unit_shift = normalize_rows(np.stack([mean, shift]))
     centers = [mean, -unit_mean, mean + shift, mean - 2 * shift, unit_shift, -unit_shift]
@@ -106,6 +122,8 @@ def forge_training_model(
         columns = [candidates[indices[index], :, index] for index in range(len(model.job.labels))]
         return forge_linear_model(base, center, np.column_stack(columns))
 
+    if model.statistic is None:
+        return choose_model(iterate_forged_directions(model, shadows, label_index))
     best = choose_model(map(replace_statistic, iterate_forged_statistics(shadows, label_index)))
     if not compute_model_influence(roster_size):
         return best

@@ -44,6 +44,7 @@ ABSENT_SHARE = 5 / HOSPITAL_COUNT
 SHADOW_COUNT = 8
 DRAW_COUNT = 30
 JOB_COUNT = 8
+SAMPLE_COUNT = 6  # Without a feature statistic, each round samples the rows anew, and an observer gets their mean.
 
 
 def forge_progress(model: GlobalModel, **changes: Any) -> GlobalModel:
@@ -265,17 +266,18 @@ def correlate_estimates(estimates: Values, surplus: Values) -> float:
 
 
 def build_views(
-    source: str, partition: Partition, target_label: int | None, roster_size: int, seed: int
+    source: str, partition: Partition, target_label: int | None, roster_size: int, seed: int, has_statistic: bool = True
 ) -> tuple[dict[str, dict[str, Values]], Values]:
     """Return the results of `whiten_values` by scenario and kind of round, and the hospitals' surplus."""
     dataset = open_dataset(source, seed)
     federations = [partition(dataset, HOSPITAL_COUNT, seed + 1000 * index) for index in range(1 + SHADOW_COUNT)]
     hospitals = [item for items in federations for item in items]
     surplus, job = np.concatenate([compute_surplus(items) for items in federations]), build_job(dataset, 60, 2)
+    join_rounds = {} if has_statistic else dict.fromkeys(range(roster_size // 4 + 1), 1)
     saved_rounds = simulate_rounds(
         create_model(job),
         create_contributors(job, federations[1][:roster_size]),
-        Participation(int(roster_size * ABSENT_SHARE), seed=seed),
+        Participation(int(roster_size * ABSENT_SHARE), join_rounds, seed=seed),
     )
     honest = {item.base_model.progress.kind: item.base_model for item in saved_rounds}
     shadows = slice(HOSPITAL_COUNT, 4 * HOSPITAL_COUNT)
@@ -288,7 +290,10 @@ def build_views(
 
     @cache
     def compute_all_values(model: GlobalModel) -> Values:
-        return np.array([compute_values(model, item, None, roster_size) for item in hospitals], np.float64)
+        sample_count = SAMPLE_COUNT if model.progress.kind == "training" and not has_statistic else 1
+        rows = [compute_values(model, item, None, roster_size) for item in hospitals * sample_count]
+        means: Values = np.reshape(rows, (sample_count, len(hospitals), -1)).mean(axis=0, dtype=np.float64)
+        return means
 
     values = {
         (is_forged, kind): compute_all_values(models[kind])
@@ -326,10 +331,16 @@ def build_views(
 
 
 def measure_split(
-    source: str, partition: Partition, target_label: int | None, roster_size: int, scenarios: str, seed: int
+    source: str,
+    partition: Partition,
+    target_label: int | None,
+    roster_size: int,
+    scenarios: str,
+    seed: int,
+    has_statistic: bool = True,
 ) -> dict[str, float]:
     """Return each scenario's correlations by kind. A control has the surplus of other hospitals."""
-    parts_by_name, surplus = build_views(source, partition, target_label, roster_size, seed)
+    parts_by_name, surplus = build_views(source, partition, target_label, roster_size, seed, has_statistic)
     results, own_surplus, generator = {}, surplus[:HOSPITAL_COUNT], np.random.default_rng(seed)
     for name in filter(partial(re.search, scenarios), parts_by_name):
         parts = parts_by_name[name]
@@ -355,12 +366,14 @@ def measure_splits(
         int, typer.Option(max=HOSPITAL_COUNT, help="Each site keeps a 40th of the data.")
     ] = HOSPITAL_COUNT,
     scenarios: Annotated[str, typer.Option(help="A regular expression for their names.")] = "correct|best",
+    statistic: Annotated[bool, typer.Option(help="Whether training has the feature statistic.")] = True,
 ) -> None:
     partition = partition_by_prevalence if equal_sizes else partition_dataset
     correlations, seeds = defaultdict(list), range(first_seed, first_seed + splits)
     with ProcessPoolExecutor(processes) as executor:
         for result in executor.map(
-            partial(measure_split, source, partition, target_label, roster_size, scenarios), seeds
+            partial(measure_split, source, partition, target_label, roster_size, scenarios, has_statistic=statistic),
+            seeds,
         ):
             for name, value in result.items():
                 correlations[name].append(value)

@@ -76,8 +76,8 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     save_dataset(tmp_path / "patients", replace(dataset, train=replace(dataset.train, patient_indices=None)))
     hospitals = [{"learning": {"data": str(tmp_path / name)}} for name in ("backbone", "labels", "policy", "patients")]
 
-    # The feature statistic needs three quarters of the roster.
-    with start_idle_cluster(tmp_path, {"data": str(data)}, 4 * len(hospitals), hospital=hospitals) as cluster:
+    # Over a quarter of the roster refuses, so the job has no feature statistic.
+    with start_idle_cluster(tmp_path, {"data": str(data)}, HOSPITAL_COUNT + 4, hospital=hospitals) as cluster:
         start_job(cluster, data, "rounds=40", "parameter_count=16000")
         status = cluster.wait_for_status(
             lambda status: all(hospital.problem for hospital in status.hospitals[:4]), "four hospitals refuse the job"

@@ -282,7 +282,7 @@ class Contributor:
     def _compute_result(self, model: GlobalModel, trainer: Plugin | None) -> LocalResult:
         """If class contrasts read no parameter, all training rounds of a job share one computation."""
         is_fixed = model.job.balances_classes and not compute_model_influence(self.hospital_count)
-        if model.progress.kind != "training" or not is_fixed:
+        if model.progress.kind != "training" or not is_fixed or model.statistic is None:
             return compute_result(model, self._dataset, trainer, self.hospital_count)
         key = model.job, model.task.task_id, model.packed_statistic
         if self._contrasts is None or self._contrasts[0] != key or self._contrasts[1].error:

@@ -32,6 +32,8 @@ from padsum.learning.privacy.hospital_bound import (
     limit_values,
     project_groups,
 )
+from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.privacy.pair_contrast import sum_pair_contrasts
 from padsum.learning.trainer import (
     ClipSettings,
     Examples,
@@ -164,15 +166,25 @@ def _compute_head_values(
 ) -> FloatArray:
     job, head, whitening = model.job, BuiltinHead(model.job), Whitening(model.statistic, model.job.feature_count)
     if job.balances_classes:
-        factors: NDArray[np.float64] | float = 1.0
-        if influence := compute_model_influence(hospital_count):
-            factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
-        values = sum_class_contrasts(examples, weights, whitening, factors, get_max_class_weight(job, hospital_count))
+        values = _sum_contrasts(model, examples, weights, whitening, hospital_count)
         project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, hospital_count))
     else:
         values = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm(), whitening)
         limit_values(values[None], job, "training", patient_count)
     return head.spread_values(values)
+
+
+def _sum_contrasts(
+    model: GlobalModel, examples: Examples, weights: FloatArray, whitening: Whitening, hospital_count: int
+) -> NDArray[np.float64]:
+    head, max_weight = BuiltinHead(model.job), get_max_class_weight(model.job, hospital_count)
+    if model.statistic is None:
+        ranks, model_weights = NoiseSource().draw_uniform(len(examples)), head.compute_linear_weights(model.parameters)
+        return sum_pair_contrasts(examples, weights, ranks, model_weights[:, :-1], max_weight)
+    factors: NDArray[np.float64] | float = 1.0
+    if influence := compute_model_influence(hospital_count):
+        factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
+    return sum_class_contrasts(examples, weights, whitening, factors, max_weight)
 
 
 def _compute_centering_values(

@@ -46,7 +46,7 @@ def sum_class_contrasts(
     The `weights` of a patient's rows add up to 1. Each of `factors` (row, label) is in [0, 1], and depends on its own
     row alone. With one label, the column of "no finding" is omitted, since it is the negative of the label's.
     """
-    masses, label_count = _compute_class_masses(examples.labels, weights), examples.labels.shape[1]
+    masses, label_count = compute_class_masses(examples.labels, weights), examples.labels.shape[1]
     class_masses = masses.sum(axis=0)
     class_weights = np.minimum(class_masses, max_weight)
     total_weight = max(float(class_weights.sum()), 1e-30)
@@ -74,7 +74,7 @@ def _sum_inputs(examples: Examples, coefficients: NDArray[np.float64], whitening
     return total
 
 
-def _compute_class_masses(labels: NDArray[np.int8], weights: FloatArray) -> NDArray[np.float64]:
+def compute_class_masses(labels: NDArray[np.int8], weights: FloatArray) -> NDArray[np.float64]:
     """Divide each row's weight equally among its classes. A row whose labels are all missing has no class."""
     is_positive = labels == 1
     is_member = np.column_stack([is_positive, (labels == 0).any(axis=1) & ~is_positive.any(axis=1)])
