@@ -122,7 +122,7 @@ message texts are omitted. A row with measured figures was run; the others were 
 
 | Change | Evidence | Verdict and action |
 |---|---|---|
-| The cluster test with 14 labels: 12 of 16 hospitals contribute, instead of 11 of 15 | Held-out AUC 0.588, 0.608 and 0.614 on the old workload, which gets no feature statistic and so no center. 0.4.0 had to exceed 0.64 | **Hid a regression, which is open.** `test_missing_statistic.py` is its expected failure: 0.77, where 0.4.0 has 0.91 |
+| The cluster test with 14 labels: 12 of 16 hospitals contribute, instead of 11 of 15 | Held-out AUC 0.588, 0.608 and 0.614 on the old workload, which gets no feature statistic and so no center. 0.4.0 had to exceed 0.64 | **Hid a regression,** which [pair contrasts](pair-contrast.md) fixed. The old workload is restored, with a limit of 0.69 |
 | "A model that detects one label shows its prevalence in no other label" deleted | With two independent labels, the second's column has a norm of 0.045, 0.033 and 0.017 at a prevalence of the first of 0.1, 0.3 and 0.5. The limit was 0.0001 | **A lost property** of the new head. It is now [disclosed](whitened-head.md#what-remains) |
 | A hospital with one class sends a norm of 0.7 instead of 0.36 | That term reveals a case mix | **Less protection, for accuracy.** Now disclosed and measured in that entry |
 | Training sums and one chosen label: the case of 12 hospitals dropped | The old attack gave 0.04 to 0.10 on the new head, against a limit of 0.5 | Nearly vacuous. Now a forged statistic, with 40, 16 and 12 hospitals, and limits 0.05 above the measured values. It forges no parameters, which matter below 16 |
