@@ -122,7 +122,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
 def compute_model_influence(hospital_count: int) -> float:
     """Return the share of a row's weight in the class contrasts that the model decides, in a roster of this size.
 
-    A small roster's moment is too noisy to whiten alone. A larger one gives a forged model no influence at all.
+    A small roster's moment is too noisy to whiten alone. A larger one gives a forged model no influence here.
+    Pair contrasts, which a hospital sends for any model without a statistic, read the model in every roster.
     """
     share = (_FIXED_CONTRAST_HOSPITAL_COUNT - hospital_count) / (
         _FIXED_CONTRAST_HOSPITAL_COUNT - FULL_WEIGHT_HOSPITAL_COUNT
