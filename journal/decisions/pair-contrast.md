@@ -72,6 +72,6 @@ No forged center can align the vectors, and a scanner's offset cancels. From tra
 ## What remains
 
 - A site with one class has no pair, so federations of mostly such sites stay below 0.4.0. Its mean means nothing without a common center.
-- Sixteen hospitals with the X-rays are about 0.01 below 0.4.0, as twelve are with a statistic.
+- Sixteen hospitals with the X-rays stay below 0.4.0, as twelve do with a statistic: 0.895 against 0.908 on 60 further seeds, with a standard error of 0.003. No feedback gave 0.899, and half of K 0.894.
 - Gradient jobs still train uncentered. Under `"off"`, the head equals 0.4.0 on the X-rays and at 150 patients, but has 0.734 against 0.790 on the synthetic images, and 0.978 against 0.992 with the large offset (two seeds). Modules were not measured.
 - The case mix was not measured in smaller rosters.
