@@ -1,7 +1,7 @@
 # An independent check of privacy in 0.5.0
 
 A model that wrote none of the code read the proofs against it, and searched for counterexamples. The claim: a patient keeps epsilon 8 per job, and the lifetime budget, even if all coordinators lie.
-Its own repairs have had no second check.
+Of its own repairs, only the moment's pair rule has had [a second check](#a-second-check-both-kinds-of-pairs).
 
 ## Method
 
@@ -80,4 +80,25 @@ The exemption for rehearsals also matches a real site that moves to a spare bund
 
 ## Not checked
 
-Real processes; the key servers' record of draws; the unchanged proofs of rounding, of the schemes and of balanced evaluations, on which the random search stayed far below the bound; modules on pixels; Flower; timing; the log's fold of costs beyond reading; any mechanism that was added after this entry.
+Real processes; the key servers' record of draws; the unchanged proofs of rounding, of the schemes and of balanced evaluations, on which the random search stayed far below the bound; modules on pixels; Flower; timing; the log's fold of costs beyond reading; any later mechanism but those below.
+
+## A second check: both kinds of pairs
+
+Another model that wrote none of the code checked the moment's rule of a quarter, and the [pair contrasts](pair-contrast.md) of `dfade62`. It derived both proofs again, compared them with the code, and found no counterexample.
+
+| Claim | Method | Verdict |
+|---|---|---|
+| A patient changes at most one kept pair | The exact distribution of `draw_pairs`, by enumerating its permutations, for up to seven patients in three groups, under four scaled-down rules. A linear program then looks for a coupling | Holds in all 196 cases. A planted bug that orders the groups by size failed three of four |
+| The statistic has sensitivity 1 | The proof's coupling, injected into the code at its real constants: 3,763 neighbours with up to 8,000 patients, around each change of the rule. They had up to four images per patient, missing labels, single classes, non-finite features and sketches | Holds; at most 0.9999, and never two changed pairs |
+| Pair contrasts have sensitivity 1 | Hill climbing before the projection, over counts, directions, ranks, missing labels, up to four images, and non-finite features and models: 166,000 neighbours with 1 to 14 labels, and K from 3 to 28 | Holds; at most 0.991. That equals 1 - 1 / 4K, the first patient of a class beside full classes |
+| Both hold over a whole job | Two contributors with ledgers on disk, whose data differ by one patient, with coupled secret choices and one forged schedule: versions in any order, forged parameters, a statistic that comes and goes, retries, blocks, 4 bits, and rosters of 12, 14 and 40. 319 jobs had 5,359 uploads and 967 restarts, clean or not | Holds. No upload without blocks cost more than its charge (0.98), no job more than its ledger (0.87), and no ledger exceeded its budget |
+
+**Neither coupling has to last beyond one upload.** Pair contrasts draw new ranks for each computation and charge each upload. The bound holds for any ranks, so they need not even be secret.
+Their 24 bits can tie; the row order then decides, and removing a patient's rows keeps that of the others.
+The moment's pairs must stay secret, and each attempt draws new ones. One charge covers all attempts only because at most one sum is unmasked, so the jobs above counted the worst attempt.
+
+**Timing.** The sample bounds the mass of a pair contrast, but not its rows. With 384 features, 500 patients with 1, 4 and 8 images each took 0.006, 0.09 and 0.27 s of CPU time, where class contrasts took at most 0.01 s.
+Readiness hides 0.1 s in an unpaced job, so the threat model's 4,000 images were too high for this case, and it now says so. One patient with 200 images added under 0.01 s.
+
+**Not checked:** that the protocol unmasks at most one sum, beyond reading its rule and the site's record; the first check's other repairs; what either mechanism reveals of a case mix;
+real processes; lost ledgers; another import during a job; the noise and rounding after these values; timing on the network.
