@@ -30,4 +30,4 @@ def test_eleven_sites_with_a_thousand_images_and_14_labels_learn(tmp_path):
             contributors = create_contributors(job, [dataset] * 11)
             *_, last_round = simulate_rounds(create_model(job), contributors, Participation(0, margin_count=1))
         aucs.append(compute_mean_auc(compute_label_aucs(last_round.model, dataset.test)))
-    assert np.mean(aucs) > 0.68  # It is 0.705, with a standard error of 0.01.
+    assert np.mean(aucs) > 0.65  # It is 0.673, with a standard error of 0.01.

@@ -23,11 +23,14 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 # hold under a forged statistic (journal/decisions/whitened-head.md).
 _MIN_CONTRAST_NORMS: Final = (0.9, 0.7)
 _MAX_CONTRAST_NORMS: Final = (1.25, 1.05)
-_MAX_SMALL_ROSTER_NORMS: Final = (1.25, 1.67)
 _MAX_CLASS_WEIGHTS: Final = (MAX_CLASS_WEIGHT, 17.0)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
-_SMALL_ROSTER_LIMIT: Final = 24  # Fewer hospitals need higher norms to beat training alone, and so reveal more.
+# The model's influence fades over the first range, and a small roster's higher norm and class weight over the second.
+_STEERED_HOSPITAL_COUNTS: Final = (12, _FIXED_CONTRAST_HOSPITAL_COUNT)
+_RAISED_NORM_HOSPITAL_COUNTS: Final = (_FIXED_CONTRAST_HOSPITAL_COUNT, 24)
+# With more, a forged model makes every label's column count one label's cases (journal/decisions/small-rosters.md).
+_MAX_MODEL_INFLUENCE: Final = 0.5
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
 # norm lies in the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
@@ -44,7 +47,7 @@ FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
 # The shares of _MAX_BALANCED_WEIGHTS from 40 hospitals on, with one label and with very many. Lower ones leave small
 # sites without a defined evaluation or a calibration, or widen the AUC interval.
-_MIN_STATISTIC_SHARES: Final = {"evaluation": (0.47, 0.18), "calibration": (0.2, 0.4), "test": (0.375, 0.3)}
+_MIN_STATISTIC_SHARES: Final = {"evaluation": (0.47, 0.32), "calibration": (0.2, 0.4), "test": (0.375, 0.3)}
 _TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
 _MIN_TRAINING_SHARE_EXPONENT: Final = 1.3  # Gives a least weight of 0.51 with one label, and 0.22 with 14.
 
@@ -110,11 +113,10 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     if job.hospital_level == "off":
         return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
     if kind in _MAX_BALANCED_WEIGHTS:
-        return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job)
+        # A correct job repeats its evaluations with different lists, and correlated labels all show one case mix.
+        return _MAX_BALANCED_WEIGHTS[kind] * math.pow(_get_label_factor(job), 0.5 if kind == "evaluation" else 1)
     if job.balances_classes:
-        column_norm = max(
-            compute_contrast_norm(job, job.feature_count, count) for count in (1, _SMALL_ROSTER_LIMIT - 1)
-        )
+        column_norm = compute_contrast_norm(job, job.feature_count, _FIXED_CONTRAST_HOSPITAL_COUNT)
         return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
 
@@ -125,29 +127,31 @@ def compute_model_influence(hospital_count: int) -> float:
     A small roster's moment is too noisy to whiten alone. A larger one gives a forged model no influence here.
     Pair contrasts, which a hospital sends for any model without a statistic, read the model in every roster.
     """
-    share = (_FIXED_CONTRAST_HOSPITAL_COUNT - hospital_count) / (
-        _FIXED_CONTRAST_HOSPITAL_COUNT - FULL_WEIGHT_HOSPITAL_COUNT
-    )
-    return min(max(share, 0.0), 1.0)
+    return _interpolate_by_roster(hospital_count, _STEERED_HOSPITAL_COUNTS, _MAX_MODEL_INFLUENCE, 0.0)
+
+
+def _interpolate_by_roster(
+    hospital_count: int, counts: tuple[int, int], first_value: float, last_value: float
+) -> float:
+    share = min(max((hospital_count - counts[0]) / (counts[1] - counts[0]), 0.0), 1.0)
+    return (1 - share) * first_value + share * last_value
 
 
 def get_max_class_weight(job: JobSpec, hospital_count: int) -> float:
-    return (
-        MAX_CLASS_WEIGHT if hospital_count < _SMALL_ROSTER_LIMIT else _interpolate_by_labels(job, *_MAX_CLASS_WEIGHTS)
-    )
+    large_roster_weight = _interpolate_by_labels(job, *_MAX_CLASS_WEIGHTS)
+    return _interpolate_by_roster(hospital_count, _RAISED_NORM_HOSPITAL_COUNTS, MAX_CLASS_WEIGHT, large_roster_weight)
 
 
 def compute_contrast_norm(job: JobSpec, effective_rank: float, hospital_count: int) -> float:
     """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions."""
     if job.hospital_level == "vector":
         return 1 / math.sqrt(BuiltinHead(job).value_shape[0])
-    is_small_roster, influence = hospital_count < _SMALL_ROSTER_LIMIT, compute_model_influence(hospital_count)
-    min_norm = _get_steered_norm(job) if is_small_roster else _interpolate_by_labels(job, *_MIN_CONTRAST_NORMS)
-    norm = max(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), min_norm)
-    norm = min(
-        norm, _interpolate_by_labels(job, *(_MAX_SMALL_ROSTER_NORMS if is_small_roster else _MAX_CONTRAST_NORMS))
-    )
-    return ((1 - influence) * norm + influence * _get_steered_norm(job)) * math.sqrt(_get_variance_factor(job))
+    steered_norm = _get_steered_norm(job)
+    min_norm, max_norm = (_interpolate_by_labels(job, *norms) for norms in (_MIN_CONTRAST_NORMS, _MAX_CONTRAST_NORMS))
+    min_norm = _interpolate_by_roster(hospital_count, _RAISED_NORM_HOSPITAL_COUNTS, steered_norm, min_norm)
+    norm = max(min(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), max_norm), min_norm)
+    norm = _interpolate_by_roster(hospital_count, _STEERED_HOSPITAL_COUNTS, steered_norm, norm)
+    return norm * math.sqrt(_get_variance_factor(job))
 
 
 def _get_steered_norm(job: JobSpec) -> float:
