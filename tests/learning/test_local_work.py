@@ -112,3 +112,12 @@ def test_failure_leaves_the_hospital_only_without_privacy(trainer, error_type, m
     assert message in caplog.text
     with pytest.raises(error_type, match=message):
         compute_values(create_model(replace(job, privacy=NO_PRIVACY)), None, trainer)
+
+
+@pytest.mark.parametrize("kind", ["evaluation", "calibration", "test"])
+def test_roster_below_twelve_has_the_full_weight(kind):
+    model, examples = advance_to(create_model(build_job()), kind), build_examples(400)
+    dataset = Dataset("test", model.job.labels, examples, examples, examples)
+    values = compute_values(model, dataset, None, 11)
+    assert values.any()
+    assert values == pytest.approx(compute_values(model, dataset, None, 12))

@@ -95,7 +95,7 @@ def _interpolate_by_labels(job: JobSpec, single_label_value: float, limit_value:
 
 
 def _get_roster_share(hospital_count: int) -> float:
-    return max(FULL_WEIGHT_HOSPITAL_COUNT / hospital_count, _MIN_ROSTER_SHARE)
+    return min(max(FULL_WEIGHT_HOSPITAL_COUNT / hospital_count, _MIN_ROSTER_SHARE), 1)
 
 
 def _get_label_factor(job: JobSpec) -> float:
