@@ -2,7 +2,7 @@
 
 A model that had written none of 0.5.0 checked it on real processes: 12 hospitals with a collusion threshold of 1, on loopback, on one
 overloaded 32-core machine. P1 to P7 held, and no saved data was lost. It found seven faults in figures, messages and the reuse of the
-feature statistic, and fixed them itself, so those fixes have had no independent review.
+feature statistic, and fixed them itself; another model has [read those fixes](changed-tests.md#the-changes-of-the-two-independent-checks).
 
 ## What is promised, and how it was checked
 
@@ -55,7 +55,15 @@ The first run of seed 205 failed in the checker, which applied a new job's aggre
 
 The first fix of the statistic passed its test, which mocked the archive, and failed on real processes because of the index. The test now uses a real archive.
 For the restored 0.4.0 log, delaying the stop until hospitals have compared the log was rejected: it precedes the leader's term, so roster changes would wait too.
-In that case `recover` finds the job already stopped and prints no continuation; `padsum job resume` prints it. A leader that crashes between the stop and the costs' entry leaves them closed, as before.
+
+Four smaller finds were settled later, with unit tests only:
+
+| Find | Now |
+|---|---|
+| A leader's crash between the upgrade's stop and the costs' entry closed the costs | The next leader recognizes that stop by its job ID, which no earlier release wrote |
+| `recover` took a job that the upgrade had stopped for complete, and printed no continuation or privacy cost | It ends any last job whose costs are open |
+| While hospitals contradicted the log, the status advised starting them | It names the missing entries as the cause |
+| A new ID that is issued before the old daemon first writes `ledgers/` counts as a rehearsal | A limit: the files are the same in both cases. `former_hospital_ids` charges the logged rounds |
 
 ## Not covered
 

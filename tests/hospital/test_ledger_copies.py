@@ -74,6 +74,20 @@ def test_hospitals_of_a_rehearsal_share_a_data_set_but_no_ledger(load_site, tmp_
         assert (add_former_ids(config).former_hospital_ids, open_ledger(config).get_lifetime_cost()) == ((), 0)
 
 
+def test_id_issued_before_the_first_copy_needs_former_hospital_ids(load_site, tmp_path):
+    """Both IDs are in the roster when the first copy is written, exactly as in a rehearsal."""
+    cost = upload_once(load_site("first", 3))
+    config, log = load_site("first", 11), CostLog()
+    log.close_round(log.start_job(JOB), participant_ids=(3, 4))
+    log.start_job(JOB)
+    for former_ids, expected_cost in (((), 0), ((3,), cost)):
+        config = replace(config, learning=replace(config.learning, former_hospital_ids=former_ids))
+        settings = add_former_ids(config)
+        budget = HospitalBudget(settings, None, 11, open_ledger(config))
+        log.start_session(budget, (11, *settings.former_hospital_ids))
+        assert budget.ledger.get_lifetime_cost() == pytest.approx(expected_cost)
+
+
 @pytest.mark.parametrize("kept", ["data directory", "bundle", "data set"])
 def test_any_one_copy_keeps_the_spent_budget(load_site, kept):
     cost = upload_once(config := load_site("first"))

@@ -1,5 +1,6 @@
 """The costs in the models, logs and ledgers of earlier releases carry over."""
 
+import contextlib
 import hashlib
 import json
 from unittest import mock
@@ -8,14 +9,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator import job_changes
+from padsum.coordinator import job_changes, operator
 from padsum.coordinator.maintenance_requests import ModelLoss
-from padsum.coordinator.requests import JobInfo, StoredModel
+from padsum.coordinator.requests import JobInfo, LogSummary, StoredModel
 from padsum.learning.model import load_model
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.legacy.costs import upgrade_costs
 from padsum.legacy.model.replay import FrozenModel
 from padsum.legacy.model.signed_job import ParticipationCosts, SignedJob
+from padsum.operations.recovery import RecoveryPlan
 from padsum.protocol.costs import PrivacyCosts
 from padsum.protocol.log import CostsMigrated, Entry, JobChanged, LogRecovered, LogState, ModelVersion, RoundAbandoned
 from padsum.protocol.log_transitions import apply_body
@@ -136,6 +138,65 @@ async def test_recovery_after_the_upgrade_of_an_old_log_marks_its_job_as_lost():
     for body in (*await end_job(models, [model], active_round_ids=(), closed_round_count=0), LogRecovered(9, True)):
         state = apply_body(state, Entry(state.index + 1, b"", 1, 0, 0.0, body))
     assert state.privacy_costs.jobs[model.job_id].state == "lost"
+
+
+class OldLog:
+    """A log of 0.4.0 with one job, whose entries have no job ID."""
+
+    def __init__(self, status):
+        self.model, self.state = build_model(), LogState()
+        self.append_entry(JobChanged(status, self.model.digest, True))
+
+    def append_entry(self, body):
+        self.state = apply_body(self.state, Entry(self.state.index + 1, b"", 1, 0, 0.0, body))
+
+    async def list_jobs(self):
+        return [JobInfo(1, 0.0, status=self.state.job.status, version_digest=self.model.digest)]
+
+    async def get_model(self, job_number):
+        return StoredModel(0, self.model.serialize())
+
+    async def start_leader(self, crashes_after_stop=False):
+        async def commit_entry(body, blobs=()):
+            self.append_entry(body)
+            if crashes_after_stop and isinstance(body, JobChanged):
+                raise ConnectionError
+
+        models = mock.AsyncMock(**{"get_history.return_value.model": self.model})
+        with pytest.raises(ConnectionError) if crashes_after_stop else contextlib.nullcontext():
+            await job_changes.end_interrupted_job(mock.Mock(commit=commit_entry), self.state, models, self)
+
+
+@pytest.mark.parametrize(
+    ("status", "is_recovered", "expected_state"),
+    [("running", False, "open"), ("running", True, "lost"), ("stopped", False, "closed"), ("stopped", True, "closed")],
+)
+async def test_crash_after_the_upgrades_stop_does_not_close_the_costs(status, is_recovered, expected_state):
+    log = OldLog(status)
+    if status == "running":
+        await log.start_leader(crashes_after_stop=True)
+    if is_recovered:
+        log.append_entry(LogRecovered(9, True))
+    await log.start_leader()
+    assert log.state.privacy_costs.jobs[log.model.job_id].state == expected_state
+
+
+@pytest.mark.parametrize("status", ["running", "stopped"])
+async def test_first_recovery_ends_a_job_that_only_the_upgrade_has_stopped(monkeypatch, status):
+    async def find_ended_job():
+        fields = {"report": mock.Mock(), "wall_time": 0.0, "round_id": 0, "unknown_entries": ()}
+        summary = LogSummary(jobs=await log.list_jobs(), witnessed_task_ids=set(), **fields)
+        service = mock.AsyncMock(**{"_replica.remaining_log": log, "_replica.summarize_log.return_value": summary})
+        service._remaining_archive = log
+        summary = await operator.OperatorService._summarize_log(service)
+        return RecoveryPlan(summary, [summary]).ended_job
+
+    log = OldLog(status)
+    monkeypatch.setattr(operator, "find_recoverable_model", mock.AsyncMock(return_value=log.model))
+    await log.start_leader()
+    assert (await find_ended_job() is not None) == (status == "running")
+    log.append_entry(LogRecovered(9, True))
+    assert await find_ended_job() is None
 
 
 async def test_discarded_job_keeps_the_earlier_costs_and_waits_while_they_are_unreadable(monkeypatch):

@@ -77,7 +77,8 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
         if isinstance(model := await find_last_model(archive, job), ReplayedModel):
             fields = upgrade_costs(model.frozen.progress, state.job.closed_round_count if job is jobs[-1] else 0)
             costs = msgspec.convert(fields, dict[str, JobCosts])
-            is_interrupted = job is jobs[-1] and job.status != "stopped"
+            # No entry of an earlier release has a job ID, so a stop with one is that of a previous leader's upgrade.
+            is_interrupted = job is jobs[-1] and (job.status != "stopped" or state.job_id == model.job_id)
             if (is_interrupted and is_recovered) or model.digest != job.version_digest:
                 costs[model.job_id] = replace(costs[model.job_id], state="lost")
             elif is_interrupted:

@@ -25,6 +25,7 @@ from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, has_settings, load_model
 from padsum.masking.layout import choose_round_field
+from padsum.protocol.costs import JobCosts
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
@@ -245,8 +246,13 @@ class OperatorService:
                     jobs[-1], name=model.job.name, job_id=model.progress.job_id, planned_round_count=model.job.rounds
                 )
                 summary = replace(summary, jobs=[*jobs[:-1], job], job_privacy=model.job.privacy)
+                state = self._replica.remaining_log.state
+                costs = state.privacy_costs.jobs.get(model.job_id, JobCosts())
                 return replace(
-                    summary, earlier_round_count=earlier_round_count, has_statistic=model.statistic is not None
+                    summary,
+                    earlier_round_count=earlier_round_count,
+                    has_statistic=model.statistic is not None,
+                    has_open_costs=state.job_id == model.job_id and costs.state == "open",
                 )
         return summary
 

@@ -196,6 +196,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     `wall_time` and `round_id` are those of the last model version. `job_privacy` is the last job's, if readable.
     If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
     `remaining_digest` is that of its last model that can be rebuilt. `has_statistic` describes that model.
+    With `has_open_costs`, a recovery marks the last job's costs as lost, even if an upgrade has stopped that job.
     """
 
     report: Report
@@ -205,6 +206,7 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     job_privacy: PrivacySettings | None = None
     has_model: bool = True
     has_statistic: bool = False
+    has_open_costs: bool = False
     earlier_round_count: int | None = None
     remaining_digest: bytes | None = None
     unknown_entries: tuple[Entry, ...]

@@ -44,6 +44,8 @@ class StalenessCheck:
 
     def describe_wait(self) -> str:
         """During an upgrade, a running hospital of an earlier release cannot present its entry."""
+        if self._witnesses.get_unknown_entries():
+            return "waiting for a coordinator or a restored backup with entries that hospitals hold and this log lacks"
         count = self._witnesses.quorum_size
         return (
             f"waiting for {count} hospital{'s' * (count > 1)} of this release to compare the coordinators' log with "

@@ -58,7 +58,9 @@ class RecoveryPlan(Struct, frozen=True):
     @property
     def ended_job(self) -> JobInfo | None:
         """The job that the recovery ends, as of its last model that remains."""
-        if not self.kept.jobs or self.discards_job or (job := self.kept.jobs[-1]).status in ("stopped", "ended"):
+        if not self.kept.jobs or self.discards_job:
+            return None
+        if (job := self.kept.jobs[-1]).status in ("stopped", "ended") and not self.kept.has_open_costs:
             return None
         round_count = self.kept.earlier_round_count
         return job if round_count is None else replace(job, round_count=round_count)
