@@ -223,7 +223,29 @@ Names omit `test_`, and long ones their end.
 
 **The fix for hung reads was incomplete.** On the unchanged source, the case `swap_followers-hung` failed: a restarted replica that had heard only the leader waited without limit for that disk.
 c90312f asks the peers that have become live meanwhile. In the same file, the search for a planted read error met a crash first, and now continues to a seed with the expected violation.
-The reviewer made both changes, so neither has had an independent check.
+The reviewer made both changes; the next section checks them.
+
+### The changes of the two independent checks
+
+A model that had written none of them read these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_accuracy.py` | Nine in ten hospitals is a strict expected failure; three in four passes | **Loosened.** The system has lost accuracy for privacy, and the new limit was chosen after the result |
+| `test_estimate.py` | Half as many pairs, at the same tolerance | As strict: it follows from the new rule, and the other limits are unchanged |
+| `test_values.py`, reference and coupling | The new rule, also with a growing prefix | Stricter |
+| `test_values.py`, equal weights | From 8,002 patients instead of 2,002 | **A weaker promise:** between these sizes, the weight now depends on the size |
+| `test_job_agreement.py` | The model's epsilon equals that at the backup; the status shows the budget | Stricter: the old equality asserted the fault |
+| `test_privacy_costs.py` | The migration is the last entry | As strict, but no test covered a crash before that entry. One does now |
+| `operations/test_jobs.py`, `test_recovery_loss.py`, `test_feature_statistic.py`, `test_statistics.py` | A mock's reply, a helper's fields, an added assertion, a real archive | As strict or stricter |
+| `test_read_faults.py` | The search for a planted bug continues after another violation | Acceptable: it still needs the same message within the same seeds |
+| `test_only_a_prune_of_the_same_log_...` (judged as proposed) | After its 6 seeds, up to 30 until a blob is deleted | Acceptable: every seed keeps all invariants, and a run without a deletion fails. Coverage is lower: the fault occurs in 2 of 16 seeds instead of 5, so one deletion may be all that is checked |
+
+Reading the seven fixes and c90312f showed three gaps. None was reproduced or has a test:
+
+- After a recovery, the status calls the remaining model's budget an upper bound. It is none if a lost `job update` had raised epsilon.
+- `recover` does not warn of a lost job's statistic if the remaining model has one for another backbone or data set.
+- c90312f looks for new peers once. One that becomes live during the unlimited wait for a hung disk is not asked.
 
 ## A spoiled centering round
 
