@@ -60,6 +60,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [centering-probe](decisions/centering-probe.md), [constant-rate](decisions/constant-rate.md) | A probe before centering; the step under the hospital bound |
 | | [label-policy](decisions/label-policy.md) | Labels that mean the same at every site |
 | | [whitened-head](decisions/whitened-head.md), [feature-statistic](decisions/feature-statistic.md), [personalization](decisions/personalization.md) | A model that is better than training alone |
+| | [pair-contrast](decisions/pair-contrast.md), [small-rosters](decisions/small-rosters.md) | Training without a center; case mix with 12 to 20 hospitals |
 | | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
 | | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
 | | [image-integrity](decisions/image-integrity.md) | Strict decoders and exact sizes instead of guesses from pixels |
@@ -83,6 +84,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [proof-check](decisions/proof-check.md), [privacy-check](decisions/privacy-check.md), [deployment-check](decisions/deployment-check.md) | Checks by models that did not write the code |
 | | [recovery-property](decisions/recovery-property.md), [summarized-histories](decisions/summarized-histories.md) | Liveness with a rate; a check in shards |
 | | [independent-check-0.3](decisions/independent-check-0.3.md), [privacy-check-0.3](decisions/privacy-check-0.3.md), [changed-tests](decisions/changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
+| | [independent-check-0.5](decisions/independent-check-0.5.md), [privacy-check-0.5](decisions/privacy-check-0.5.md) | The same for 0.5.0 |
 | | [leads](decisions/leads.md) | Suspicions that nobody has tested |
 | | [unmerged-branch](decisions/unmerged-branch.md) | What was taken from a branch that failed CI |
 | Speed | [round-roofline](decisions/round-roofline.md) | Where a round's time goes, and what each change gained |

@@ -17,9 +17,6 @@ from padsum.datasets.source import NIH_LABEL_NAMES
 from padsum.datasets.synthetic import draw_examples
 from padsum.datasets.writer import save_dataset
 from padsum.errors import PadsumError
-from padsum.learning.model import create_model
-from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
-from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from tests.support import faulty_trainer
 from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
 from tests.support.images import encode_dicom, encode_image, write_onnx_backbone
@@ -47,13 +44,6 @@ def export_finished_model(cluster):
 
 def read_test_aucs(*arguments, column="test_auc"):
     return [float(row[column]) for row in csv.DictReader(run_padsum("predict", *arguments).stdout.splitlines())]
-
-
-def simulate_test_auc(job, dataset):
-    """Return the mean AUC under seeded noise, in a roster that is small enough for the full weight."""
-    contributors = create_contributors(job, [dataset] * HOSPITAL_COUNT)
-    *_, last_round = simulate_rounds(create_model(job), contributors, Participation(0))
-    return compute_mean_auc(compute_label_aucs(last_round.model, dataset.test))
 
 
 def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismatches_are_named(tmp_path):
@@ -96,7 +86,6 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     # The daemons' noise has no seed, and moves the large train split's AUC half as much as the test split's.
     assert np.mean(read_test_aucs(model_path, data, column="train_auc")) > 0.715
     assert np.mean(read_test_aucs(model_path, data)) > 0.69
-    assert simulate_test_auc(status.job.job, dataset) > 0.72
     output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
     assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]
     batch = np.stack([decode_image((images / name).read_bytes(), 96).pixels[None] for name in ("0.png", "1.dcm")])

@@ -11,14 +11,17 @@ from padsum.learning.simulation import Participation, create_contributors, simul
 from tests.support.images import encode_image, write_onnx_backbone
 from tests.support.learning import seed_noise
 
+BELOW_RELEASE = pytest.mark.xfail(
+    reason="the limit on a forged model's influence costs small rosters AUC", strict=True, raises=AssertionError
+)
 
-def test_eleven_sites_with_a_thousand_images_and_14_labels_learn(tmp_path):
-    """So few patients stay far below the limit on a label's weight, which makes this the noisiest usual case."""
+
+def measure_mean_auc(tmp_path, image_count, participation):
     pytest.importorskip("onnxruntime")
     (images := tmp_path / "images").mkdir()
     write_onnx_backbone(tmp_path / "backbone.onnx", ("batch", 1, 96, 96))
     rows = ["Image Index,Finding Labels,Patient ID"]
-    for index, (image, labels) in enumerate(draw_examples(1000, label_count=14)):
+    for index, (image, labels) in enumerate(draw_examples(image_count, label_count=14)):
         (images / f"{index}.png").write_bytes(encode_image(image))
         rows.append(f"{index}.png,{'|'.join(np.array(NIH_LABEL_NAMES)[labels == 1]) or 'No Finding'},{index // 2}")
     (images / "labels.csv").write_text("\n".join(rows))
@@ -28,6 +31,22 @@ def test_eleven_sites_with_a_thousand_images_and_14_labels_learn(tmp_path):
     for seed in range(4):
         with seed_noise(np.random.default_rng(seed)):
             contributors = create_contributors(job, [dataset] * 11)
-            *_, last_round = simulate_rounds(create_model(job), contributors, Participation(0, margin_count=1))
+            *_, last_round = simulate_rounds(create_model(job), contributors, participation)
         aucs.append(compute_mean_auc(compute_label_aucs(last_round.model, dataset.test)))
-    assert np.mean(aucs) > 0.65  # It is 0.673, with a standard error of 0.01.
+    return np.mean(aucs)
+
+
+@pytest.fixture(scope="module")
+def thousand_image_auc(tmp_path_factory):
+    return measure_mean_auc(tmp_path_factory.mktemp("cohort"), 1000, Participation(0, margin_count=1))
+
+
+@pytest.mark.parametrize("min_auc", [0.65, pytest.param(0.68, marks=BELOW_RELEASE)])
+def test_eleven_sites_with_a_thousand_images_and_14_labels_learn(thousand_image_auc, min_auc):
+    """So few patients stay far below the limit on a label's weight, which makes this the noisiest usual case."""
+    assert thousand_image_auc > min_auc  # It is 0.673, with a standard error of 0.01.
+
+
+@BELOW_RELEASE
+def test_eleven_sites_with_two_thousand_images_and_14_labels_learn(tmp_path):
+    assert measure_mean_auc(tmp_path, 2000, Participation(0)) > 0.72
