@@ -1,6 +1,7 @@
 import contextlib
 from unittest import mock
 
+import msgspec
 import pytest
 
 from padsum.coordinator import operator
@@ -8,7 +9,7 @@ from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.requests import GetModel, GetStatus, JobStateError, SetJobStatus
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.model import create_model, load_model
-from padsum.protocol.log import JobState, LogState
+from padsum.protocol.log import JobState, LogState, ModelVersion
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
 from tests.support.costs import CostLog
@@ -72,3 +73,20 @@ async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):
 
     await service.handle_request(SetJobStatus("stopped", model.progress.job_id))
     assert term.commit_change.call_args.args[0].status == "stopped"
+
+
+@pytest.mark.parametrize(
+    ("committed_index", "committed_model", "has_model"), [(4, None, False), (4, "model", True), (0, None, True)]
+)
+async def test_unconfirmed_entry_hides_no_loss_of_all_models(
+    tmp_path, monkeypatch, committed_index, committed_model, has_model
+):
+    def build_state(index):
+        return LogState(jobs={"": JobState("running", version=ModelVersion(index, index, bytes(index)))})
+
+    replica = mock.Mock(state=build_state(committed_index), remaining_log=mock.Mock(state=build_state(5)))
+    replica.summarize_log = mock.AsyncMock(return_value=msgspec.defstruct("Summary", ["has_model"])(True))
+    service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: None)
+    monkeypatch.setattr(operator.Archive, "list_jobs", mock.AsyncMock(return_value=["job"]))
+    monkeypatch.setattr(operator, "find_recoverable_model", mock.AsyncMock(side_effect=[None, committed_model]))
+    assert (await service._summarize_log()).has_model == has_model

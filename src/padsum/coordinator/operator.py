@@ -237,7 +237,7 @@ class OperatorService:
         with contextlib.suppress(PadsumError):
             model = await find_recoverable_model(self._replica.remaining_log, self._models.load_model)
             if jobs and model is None:
-                return replace(summary, has_model=False)
+                return replace(summary, has_model=await self._has_model_before_unconfirmed_entries())
             summary = replace(summary, remaining_digest=None if model is None else model.digest)
             if jobs and isinstance(model, GlobalModel):
                 earlier_round_count = None if model.digest == jobs[-1].version_digest else model.round_count
@@ -255,6 +255,15 @@ class OperatorService:
                     has_open_costs=state.job_id == model.job_id and costs.state == "open",
                 )
         return summary
+
+    async def _has_model_before_unconfirmed_entries(self) -> bool:
+        """A recovery drops an unconfirmed entry that lacks its blob, which helps only if the rest lacks no model."""
+        log, version = self._replica.remaining_log, self._replica.state.job.version
+        if version == log.state.job.version:
+            return False
+        return not version.digest or bool(
+            await find_recoverable_model(log, self._models.load_model, version.entry_index)
+        )
 
     async def _confirm_term(self, allows_unverified_log: bool = False) -> LeaderTerm:
         """Neither a deposed leader nor one whose log is contradicted or unverified may answer as if it were current."""

@@ -51,9 +51,8 @@ class RecoveryPlan(Struct, frozen=True):
 
     @property
     def discards_job(self) -> bool:
-        """Whether no model of the last job remains. An unconfirmed entry without its blob is dropped instead."""
-        lineage = self.kept.report.local.lineage
-        return not self.kept.has_model and lineage.last_model_entry.position == lineage.head_model_position
+        """Whether no model of the last job remains."""
+        return not self.kept.has_model
 
     @property
     def ended_job(self) -> JobInfo | None:
