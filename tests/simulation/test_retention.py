@@ -59,8 +59,10 @@ BUGS = {
 @pytest.mark.parametrize("name", FAULT_KINDS)
 def test_only_a_prune_of_the_same_log_destroys_saved_work(name):
     counts = Counter()
-    for seed in range(SEED_COUNT):
-        counts += Simulation(seed, fault_kinds=FAULT_KINDS[name]).run().counts
+    for seed in range(MAX_SEED_COUNT):
+        # In most seeds, the faults end before a recovery's prune.
+        if seed < SEED_COUNT or not counts["deleted_blobs"]:
+            counts += Simulation(seed, fault_kinds=FAULT_KINDS[name]).run().counts
     assert counts["deleted_blobs"] > 0
 
 
