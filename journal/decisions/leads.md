@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-From independent tests of 0.4.0, by models. Each was reasoned from the code or seen once, without a control, so none is a known
+From independent tests, by models. Each was reasoned from the code or seen once, without a control, so none is a known
 issue yet. Remove a lead when it has been tried.
 
 **Replication**
@@ -14,8 +14,11 @@ issue yet. Remove a lead when it has been tried.
 - A damaged last frame once cost an entry, which was probably uncommitted.
 - A replacement with an empty disk, started after a recovery beside a hung voter, once seemed to have exited. Seven repeats passed.
 
-**Membership and sites**
+**Recovery**
 
+- The status's upper bound on an ended job's epsilon may be too low if a lost `job update` had raised epsilon.
+- `recover` may not warn of a lost feature statistic if the remaining model has one for another backbone.
+- A replica that already waits for a peer's hung disk may not ask a peer that becomes live later.
 
 **Key**
 
