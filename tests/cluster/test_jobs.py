@@ -5,6 +5,9 @@ import json
 import pytest
 import safetensors.numpy
 
+from padsum.datasets.dataset import load_dataset
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.head import BuiltinHead
 from padsum.learning.weights import load_weights
 from tests.support.cluster import run_padsum, start_cluster
 
@@ -40,7 +43,7 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
         "start a new job"
         in run_padsum("job", "update", directory, "--set", "feature_count=3", expected_exit_code=1).stderr
     )
-    # The noise is secret, so no seed fixes the AUC. It is 0.986 +- 0.003 after 40 rounds, but 0.91 +- 0.01 after 16.
+    # The noise is secret, so no seed fixes the AUC. It is 0.99 +- 0.004 after 40 rounds, and its estimate has +- 0.04.
     changes = (f"rounds={round_count + 40}", "coordinate_fraction=0.5", "optimizer=adam", "evaluation_interval=20")
     run_padsum("job", "update", directory, *(f"--set={change}" for change in changes))
     assert cluster.get_status().job.round_count == round_count
@@ -51,12 +54,16 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
 
     history = json.loads(run_padsum("history", directory, "--json", "--plot", tmp_path / "auc.svg").stdout)
     assert [item["round_count"] for item in history["evaluations"]] == [round_count + 18, round_count + 38]
-    assert history["best"]["labels"][0]["auc"] > 0.9
     assert b"<circle" in (tmp_path / "auc.svg").read_bytes()
 
     output_path = tmp_path / "output.safetensors"
     run_padsum("export", directory, "--best", "-o", output_path)
-    assert load_weights(output_path).round_count == history["best"]["round_count"]
+    weights, examples = load_weights(output_path), load_dataset(data_directory).validation
+    assert weights.round_count == history["best"]["round_count"]
+    logits = BuiltinHead(weights.job).compute_logits(weights.parameters, examples.features)
+    [exact_auc], [estimate] = compute_exact_auc(logits, examples.labels), history["best"]["labels"]
+    assert exact_auc > 0.95
+    assert abs(estimate["auc"] - exact_auc) < 4.5 * estimate["standard_error"] < 4.5 * 0.09
     assert "--overwrite" in run_padsum("export", directory, "-o", output_path, expected_exit_code=2).stderr
     run_padsum("export", directory, "--aggregate", status.version_round_id, "-o", output_path, "--overwrite")
     tensors = safetensors.numpy.load_file(output_path)
