@@ -289,3 +289,14 @@ lacks, so the fault was reproduced there by a script.
 Go dials the addresses of one family in turn, 2 s each, and etcd gives up 1 s after its election timeout of 0.5 s. That timeout now
 grows by 2 s per further address of one family, up to three addresses. The cluster is then healthy, and survives its leader's
 crash. Names with one address per family are unaffected.
+
+## The last changes for 0.5.0
+
+Judged from the diffs. No test was run, and the figures are the authors'.
+
+| Commit | Change | Evidence | Verdict |
+|---|---|---|---|
+| 039ce24 | A job's estimated AUC above 0.9, then its exact AUC above 0.95 and the estimate within 4.5 standard errors, each under 0.09 | The unseeded estimate failed once with 0.896. Its standard error is 0.04 to 0.05 in 0.4.0 (120 jobs, lowest 0.908) and now (160, lowest 0.899). The exact AUC is 0.99 +- 0.004 | Old test flaky; no sign of a regression. Stricter for the model, **looser for the estimate**: about 0.79 passes, and so would nearly twice the noise |
+| e3e1c16, 7388f23 | 1,000 images: AUC above 0.68, then 0.65. Defined AUCs: 13, then at least 5. The old limits are strict expected failures | The leakage limits lowered 0.705 to 0.673, and 13 to about 8 | **Looser: real regressions, disclosed in the README and not fixed.** The old tests were right. Only the lower limits catch a further loss, and 5 is well below 8 |
+| 7388f23 | 2,000 images: the seeded AUC above 0.72 moves from the cluster test to a strict expected failure | It now averages four seeds of a job that the test builds, instead of one run of the cluster's job | **Looser**, and disclosed. No passing seeded limit stands beside it; only the cluster's unseeded 0.715 and 0.69 guard this workload |
+| bed30af | Retention: 6 seeds, then up to 30 until a blob is deleted | The first 6 always run, and every seed checks the invariants. The count only shows that the test is not vacuous | As strict for safety; looser only in how often a prune must delete a blob |
