@@ -1,7 +1,8 @@
 """Audit events. They name keys, lists and versions, and never hold key bytes or updates.
 
 `key_ids[i]` belongs to `peer_ids[i]` and is one or more concatenated 16-byte UUIDs. Fields that end in `_at` are
-readings of the recording node's own monotonic clock. Digests are SHA-256.
+readings of the recording node's own monotonic clock. Digests are SHA-256. `job_id` is empty in the logs of releases up
+to 0.4.0. Round IDs are unique in the federation, so the other events of a round need no `job_id`.
 """
 
 from typing import Any, Literal, Protocol
@@ -64,6 +65,7 @@ class PlanAccepted(BaseEvent, frozen=True):
     spare_count: int
     skip_limit: int
     prime: int = 0  # 0 in the logs of version 0.1.
+    job_id: str = ""
 
 
 class PadsReceived(BaseEvent, frozen=True):
@@ -125,6 +127,7 @@ class VersionAdopted(BaseEvent, frozen=True):
 
     round_id: int
     model_digest: bytes
+    job_id: str = ""
 
 
 class VersionShown(BaseEvent, frozen=True):
@@ -132,6 +135,39 @@ class VersionShown(BaseEvent, frozen=True):
 
     round_id: int
     model_digest: bytes
+    job_id: str = ""
+
+
+class JobDataReceived(BaseEvent, frozen=True):
+    """A sum or a model of this job has arrived, accepted or not. A process need not record it twice for one job."""
+
+    job_id: str
+
+
+class JobAdmitted(BaseEvent, frozen=True):
+    """Precedes a process's first charge for the job, and its first under a higher `budget`.
+
+    Amounts are in the privacy ledger's unit. `lifetime_limit` is None if the site sets none.
+    """
+
+    job_id: str
+    budget: float
+    lifetime_limit: float | None
+
+
+class UploadCharged(BaseEvent, frozen=True):
+    """Precedes the UpdateMasked of the same upload."""
+
+    job_id: str
+    split: str
+    cost: float
+
+
+class AccountClosed(BaseEvent, frozen=True):
+    """The site counts `cost` for the job, and has released the rest of its budget."""
+
+    job_id: str
+    cost: float
 
 
 class MessageRefused(BaseEvent, frozen=True):
@@ -154,6 +190,7 @@ class RoundOpenCommitted(BaseEvent, frozen=True):
     contributor_ids: tuple[int, ...]
     holder_ids: tuple[int, ...]
     pad_size_bytes: int
+    job_id: str = ""
 
 
 class RoundCloseCommitted(BaseEvent, frozen=True):
@@ -168,6 +205,7 @@ class RoundSaveCommitted(BaseEvent, frozen=True):
     participant_ids: tuple[int, ...]
     aggregate_digest: bytes
     model_digest: bytes
+    job_id: str = ""
 
 
 class RoundAbandonCommitted(BaseEvent, frozen=True):
@@ -218,6 +256,10 @@ Event = (
     | ResponseSent
     | VersionAdopted
     | VersionShown
+    | JobDataReceived
+    | JobAdmitted
+    | UploadCharged
+    | AccountClosed
     | MessageRefused
     | LeadershipGained
     | RoundOpenCommitted
