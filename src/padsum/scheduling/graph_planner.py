@@ -66,6 +66,9 @@ class GraphPlanner:
         members = _peel_graph(is_usable, members, None if is_complete else self._degree)
         if len(members) < self._policy.min_participants:
             return Proposal(None, math.inf, pad_bytes)
+        if is_complete:
+            clique = _build_layout(hospital_ids[members], ~np.eye(len(members), dtype=np.bool_))
+            waiting = replace(waiting, awaited_layout=clique)
         pad_counts = project_pads(0.0)[members][:, members]
         has_pad = pad_counts >= 1
         if has_pad.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):

@@ -39,7 +39,7 @@ class Proposal:
     `period_s` is the time in which the links generate the key of that round, and infinite if they never will.
     `link_bytes` is the key that the round takes from a link that it uses in full. If successive rounds use different
     links, each link generates that key only once in `rotation_length` rounds. `preferred_pad_bytes` is the pad size of
-    the round that the rates alone would choose.
+    the round that the rates alone would choose. `awaited_layout` is that of the round to wait for.
     """
 
     layout: Layout | None
@@ -47,6 +47,7 @@ class Proposal:
     link_bytes: int
     rotation_length: float = 1.0
     preferred_pad_bytes: int = 0
+    awaited_layout: Layout | None = None
 
 
 class Planner(Protocol):

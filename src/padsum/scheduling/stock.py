@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -12,7 +12,9 @@ from numpy.typing import ArrayLike
 
 from padsum.errors import PadsumError
 from padsum.masking.layout import Layout
+from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import Link, LinkStatus
+from padsum.scheduling.group_stock import GroupTable
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
@@ -44,6 +46,10 @@ class LinkStock(NamedTuple):
     # Of the key that this end has drawn ahead of the rounds: the total destroyed outside a pad, and what remains.
     discarded_bytes: int = 0
     buffered_bytes: int = 0
+    # By group name: the usable key in the pools from which `stock_bytes` has yet to be drawn. Buffered key is in none.
+    group_bytes: Mapping[str, float] = {}
+    # The site's own cap on the key of all of its links together.
+    draw_limit_bytes_per_s: float | None = None
 
 
 class _SavedLinks(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +66,8 @@ class _Reservation:
     has_pad: Mask
     pad_bytes: float
     split_pad_bytes: float
+    member_ids: Collection[int]
+    group_bytes: Mapping[str, float]
     ended_at: float = math.inf
 
     def get_debits(self, hospital_id: int, peer_ids: Indexes, is_split: Mask) -> Floats:
@@ -147,7 +155,8 @@ class StockTable:
     The lower-numbered end reports a link's stock. A link that has failed at either end has no stock and no rate.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, capacity: SharedCapacity = INDEPENDENT_LINKS) -> None:
+        self._groups = GroupTable(capacity)
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._reported_at: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
@@ -181,6 +190,15 @@ class StockTable:
         if not undrawn_ids <= self._reservations.keys():
             return  # The sample may precede a round that ended long ago.
         self._reported_at[hospital_id], self.max_report_age_s = now, max_age_s
+        self._groups.set_draw_limit(hospital_id, stock.draw_limit_bytes_per_s)
+        if stock.group_bytes:
+            # A hospital does not learn when a round without it has drawn from a trunk.
+            group_debits = [
+                item.group_bytes
+                for key, item in self._reservations.items()
+                if key in undrawn_ids or hospital_id not in item.member_ids
+            ]
+            self._groups.record_report(stock.group_bytes, group_debits)
         peers = np.asarray(peer_ids, dtype=np.intp)
         if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
@@ -214,10 +232,12 @@ class StockTable:
         has_pad[(sender_ids > recipient_ids).astype(np.intp), lower_ids, higher_ids] = True
         max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + MAX_OVERHEAD_FRACTION * required_pad_bytes
         split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
-        reservation = self._reservations[round_id] = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes))
-        for hospital_id, links in self._links_by_reporter.items():
-            links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
+        group_bytes = self._groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
+        reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
+        self._reservations[round_id] = reservation
         for hospital_id in layout.member_ids:
+            if links := self._links_by_reporter.get(hospital_id):
+                links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
             self._undrawn_round_ids[hospital_id].add(round_id)
         total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
@@ -238,9 +258,12 @@ class StockTable:
     def expire_reports(self) -> None:
         self._reported_at.clear()
 
-    def select_reporting(self, hospital_ids: Collection[int], now: float) -> list[int]:
-        """Return, sorted, the hospitals whose report is fresh. The highest-numbered one has no link to report."""
-        ordered_ids, oldest_at = sorted(hospital_ids), now - self.max_report_age_s
+    def select_reporting(self, hospital_ids: Collection[int], now: float, since: float = -math.inf) -> list[int]:
+        """Return, sorted, the hospitals whose report is fresh and arrived at `since` or later.
+
+        The highest-numbered one has no link to report.
+        """
+        ordered_ids, oldest_at = sorted(hospital_ids), max(now - self.max_report_age_s, since)
         return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
     def build_network(
@@ -276,6 +299,7 @@ class StockTable:
         network = Network(
             np.array(hospital_ids, np.intp), is_ready, matrices[0], matrices[1], matrices[2], matrices[3] > 0
         )
+        network = self._groups.add_groups(network)
         return replace(network, is_split=matrices[4] > 0, imbalance_bytes=matrices[5]) if has_split_link else network
 
     def export_state(self) -> bytes:
