@@ -2,6 +2,7 @@ import pytest
 
 from padsum.datapath.routes import (
     FAILURE_TIMEOUT_S,
+    INTERRUPTION_LIMIT,
     LARGE_ROSTER_SIZE,
     PREFERENCE_DELAY_S,
     STANDBY_DELAY_S,
@@ -111,3 +112,25 @@ def test_large_roster_keeps_two_near_connections_and_survives_the_loss_of_all_ne
     (site.silent_names if is_power_loss else site.dead_names).update(near_names)
     site.run_for(ROUTE_TIMEOUT_S + 1.25)
     assert site.routes.current_name in far_names
+
+
+def interrupt_transfers(site, broken_names, count):
+    for _ in range(count):
+        site.routes.record_interruption(site.routes.current_name, site.now)
+        site.dead_names = set(broken_names)
+        site.run_for(TICK_S)
+        site.dead_names = set()
+        site.run_for(1)
+
+
+def test_outages_of_the_sites_own_line_count_against_no_route(site):
+    interrupt_transfers(site, COORDINATOR_NAMES, INTERRUPTION_LIMIT + 1)
+    site.run_for(2 * STANDBY_DELAY_S)
+    assert site.routes.current_name == "coordinator-0"
+
+
+def test_route_that_alone_breaks_transfers_is_avoided_even_if_an_outage_has_closed_the_others(site):
+    interrupt_transfers(site, COORDINATOR_NAMES, 1)
+    assert site.connected_names == {"coordinator-0"}
+    interrupt_transfers(site, ["coordinator-0"], INTERRUPTION_LIMIT)
+    assert site.routes.current_name in COORDINATOR_NAMES[1:]

@@ -27,6 +27,7 @@ PROBE_INTERVAL_S = 5.0
 NEAR_MARGIN_S = 0.01
 NEAR_FACTOR = 1.5
 # A route that breaks in this many transfers in a row is avoided, for a time that doubles while it carries no round.
+# Another connection must have outlived the last break, or else the hospital's own line is the cause.
 INTERRUPTION_LIMIT = 3
 FIRST_AVOIDANCE_S = 60.0
 MAX_AVOIDANCE_S = 3600.0
@@ -51,6 +52,9 @@ class _Route:
     probe_count: int = 0
     probed_at: float = -math.inf
     interruption_count: int = 0
+    interrupted_at: float = -math.inf
+    # The other routes that have kept their connection since then.
+    surviving_names: set[str] = field(default_factory=set)
     avoided_until: float = -math.inf
     avoidance_s: float = FIRST_AVOIDANCE_S
 
@@ -92,21 +96,25 @@ class Routes:
     def handle_disconnect(self, name: str) -> None:
         if name in self._routes:
             self._routes[name].beacon = None
+        for route in self._routes.values():
+            route.surviving_names.discard(name)
         if name == self.current_name:
             self.current_name = None
 
     def record_interruption(self, name: str, now: float) -> None:
         """The route has broken during an upload or a catch-up. Beacons and probes may pass it all the same."""
         if (route := self._routes.get(name)) is not None:
-            route.interruption_count += 1
+            route.interruption_count, route.interrupted_at = route.interruption_count + 1, now
             if route.interruption_count >= INTERRUPTION_LIMIT and now >= route.avoided_until:
-                route.avoided_until, route.usable_at = now + route.avoidance_s, -math.inf
-                route.avoidance_s = min(2 * route.avoidance_s, MAX_AVOIDANCE_S)
+                route.surviving_names = {key for key, other in self._routes.items() if other.beacon} - {name}
+                for other_name in route.surviving_names:
+                    self._routes[other_name].probed_at = -math.inf
 
     def record_delivery(self, name: str) -> None:
         """One connection has carried an upload, and the saved round that lists it."""
         if (route := self._routes.get(name)) is not None:
             route.interruption_count, route.avoided_until, route.avoidance_s = 0, -math.inf, FIRST_AVOIDANCE_S
+            route.surviving_names.clear()
 
     def handle_beacon(self, name: str, beacon: Beacon) -> bool:
         """Return whether it differs from the last one."""
@@ -122,6 +130,10 @@ class Routes:
         if name in self._routes and 0 <= round_trip_s < math.inf:
             route = self._routes[name]
             route.round_trip_s, route.probe_count = min(route.round_trip_s, round_trip_s), route.probe_count + 1
+        for route in self._routes.values():
+            if name in route.surviving_names:
+                route.avoided_until, route.usable_at = route.interrupted_at + route.avoidance_s, -math.inf
+                route.avoidance_s, route.surviving_names = min(2 * route.avoidance_s, MAX_AVOIDANCE_S), set()
 
     def measure_silence(self, name: str, received_bytes: int, tick_s: float) -> None:
         if name in self._routes:
@@ -235,7 +247,8 @@ class Routes:
         first_names = [name for name in (last_name, preferred_name) if name in self._routes]
         is_reconnecting = not has_session and last_name in self._routes and self._routes[last_name].beacon is None
         if has_session:
-            needs_standby = now >= self._chosen_at + STANDBY_DELAY_S
+            is_suspected = self._routes[last_name].interruption_count >= INTERRUPTION_LIMIT
+            needs_standby = is_suspected or now >= self._chosen_at + STANDBY_DELAY_S
         else:
             needs_standby = not is_reconnecting or now >= self._session_at + self._get_delay(last_name)
         names = {name for name, route in self._routes.items() if route.probe_count < SURVEY_PROBE_COUNT}
