@@ -16,7 +16,7 @@ from padsum.masking.id_sets import pack_ids
 from padsum.protocol import messages, round_messages
 from padsum.protocol.manifests import authenticate_manifest
 from padsum.transport.connection import ConnectionClosedError, connect
-from padsum.transport.framing import HEADER, PROTOCOL_VERSION
+from padsum.transport.records import HEADER, PROTOCOL_VERSION
 from padsum.transport.tls import Identity, create_client_context
 from tests.support.cluster import start_cluster
 

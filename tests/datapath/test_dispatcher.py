@@ -20,7 +20,9 @@ from padsum.protocol.messages import BlobPart, Hello, ModelSnapshot, decode_coor
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
-from padsum.transport.framing import CHUNK_BYTES, Framing
+from padsum.transport.framing import FrameParser
+from padsum.transport.records import CHUNK_BYTES
+from padsum.transport.send_queue import SendQueue
 from tests.protocol.scripting import AUTHORITY, HOSPITAL_COUNT, Script
 from tests.support.fuzzing import Fuzzer
 from tests.transport.test_framing import pop_bytes
@@ -127,7 +129,7 @@ def test_large_urgent_frame_overtakes_a_resumed_catch_up(relay):
     receive_frames(receiver, frames[:2])
     frames = relay.start_session(0, session_number=2, blob_offsets=receiver.get_offsets())
     relay.dispatcher.send_message([0], SNAPSHOT)
-    sending, receiving, urgent_frame = Framing(lambda: 2**30), Framing(lambda: 2**30), bytes(2 * CHUNK_BYTES)
+    sending, receiving, urgent_frame = SendQueue(), FrameParser(lambda: 2**30), bytes(2 * CHUNK_BYTES)
     for frame in frames:
         sending.queue_frame(frame)
     sending.queue_frame(urgent_frame, is_urgent=True)

@@ -16,7 +16,8 @@ from padsum.protocol.hospital.machine import Hospital
 from padsum.protocol.messages import Beacon, decode_hospital_message, encode_message
 from padsum.protocol.round_messages import Decline, Manifest, Response, Upload
 from padsum.transport.connection import Connection
-from padsum.transport.framing import CHUNK_BYTES, Framing
+from padsum.transport.framing import FrameParser
+from padsum.transport.records import CHUNK_BYTES, RecordKind, build_record
 from tests.support.planting import plant_wrappers
 from tests.support.sites import MODEL, record_decision
 from tests.support.waiting import wait_until_async
@@ -31,7 +32,7 @@ class Peer:
     def __init__(self):
         self.effects, self.messages, self.on_write = [], [], lambda: None
         self.connection, self.is_aborted = Connection(), False
-        self._framing = Framing(lambda: 2**30)
+        self._framing = FrameParser(lambda: 2**30)
 
     async def connect(self, address, context, peer):
         if peer.node_id or self.is_aborted:
@@ -40,8 +41,7 @@ class Peer:
         transport.is_closing, transport.get_write_buffer_size = lambda: self.is_aborted, lambda: 0
         with mock.patch("padsum.transport.connection.get_peer_identity", return_value=peer):
             self.connection.connection_made(transport)
-        self._framing.queue_frame(encode_message(Beacon(1)))
-        self.connection.data_received(b"".join(self._framing.pop_record()))
+        self.connection.data_received(b"".join(build_record(RecordKind.FRAME, 0, encode_message(Beacon(1)))))
         return self.connection
 
     async def wait_for_outcome(self):
@@ -101,7 +101,7 @@ def run_at_phase(phase, peer, monkeypatch, action):
         peer.on_write = action
 
 
-PHASES = [("before the record", Decline), ("during the fsync", Decline), ("during the upload", None)]
+PHASES = [("before the record", Decline), ("during the fsync", Decline), ("during the upload", Decline)]
 
 
 @pytest.mark.parametrize("decision", ["paused", "refused", "left"])

@@ -21,7 +21,7 @@ from padsum.learning.weights import load_weights, serialize_weights
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.ports import PortAllocator
 from padsum.operations.results import fetch_weights, serialize_aggregate
-from padsum.transport.framing import PROTOCOL_VERSION
+from padsum.transport.records import PROTOCOL_VERSION
 from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
 from tests.support.cluster import run_padsum
 from tests.support.costs import continue_job

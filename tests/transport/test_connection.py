@@ -12,7 +12,8 @@ from padsum.transport.connection import (
     ConnectionClosedError,
     abort_when_silent,
 )
-from padsum.transport.framing import CHUNK_BYTES, HEADER, PROTOCOL_VERSION, Framing
+from padsum.transport.framing import FrameParser
+from padsum.transport.records import CHUNK_BYTES, HEADER, PROTOCOL_VERSION
 
 FRAME_LIMIT_BYTES = 100
 
@@ -95,7 +96,7 @@ def test_closed_connection_is_freed_without_the_cycle_collector():
     connection.connection_lost(None)
     del connection
     assert reference() is None
-    assert framing.unsent_bytes == 0
+    assert not framing.is_receiving
 
 
 def test_peer_that_does_not_read_is_disconnected():
@@ -122,7 +123,7 @@ def test_large_frame_waits_for_the_transport_and_keeps_its_order(method_name):
     assert transport.writelines.call_count == 1
     transport.writelines.side_effect = None
     getattr(connection, method_name)()
-    receiver = Framing(lambda: 2**30)
+    receiver = FrameParser(lambda: 2**30)
     for call in transport.writelines.call_args_list:
         receiver.receive_data(b"".join(call.args[0]))
     assert list(receiver.frames) == frames

@@ -2,16 +2,18 @@ import random
 
 import pytest
 
-from padsum.transport.framing import CHUNK_BYTES, HEADER, PROTOCOL_VERSION, Framing, FramingError
+from padsum.transport.framing import FrameParser, FramingError
+from padsum.transport.records import CHUNK_BYTES, HEADER, PROTOCOL_VERSION, SLOT_COUNT
+from padsum.transport.send_queue import SendQueue
 
 LARGE_FRAME = random.Random(1).randbytes(5 * CHUNK_BYTES + 17)
 
 
 def create_pair(limit_bytes=2**30):
-    return Framing(lambda: limit_bytes), Framing(lambda: limit_bytes)
+    return SendQueue(), FrameParser(lambda: limit_bytes)
 
 
-def pop_bytes(sender, record_count=100):
+def pop_bytes(sender, record_count=1000):
     return b"".join(b"".join(sender.pop_record() or ()) for _ in range(record_count))
 
 
@@ -38,7 +40,7 @@ def test_large_frame_above_the_limit_is_refused_before_its_chunks():
         receiver.receive_data(pop_bytes(sender, 1))
 
 
-@pytest.mark.parametrize("record_names", [["chunk"], ["start"] * 3, ["start", *["chunk"] * 6], ["unknown"]])
+@pytest.mark.parametrize("record_names", [["chunk"], ["start"] * 2, ["start", *["chunk"] * 6], ["unknown"]])
 def test_invalid_record_sequence_is_refused(record_names):
     sender, receiver = create_pair()
     sender.queue_frame(LARGE_FRAME)
@@ -47,3 +49,43 @@ def test_invalid_record_sequence_is_refused(record_names):
     receiver.receive_data(b"".join(records[name] for name in record_names[:-1]))
     with pytest.raises(FramingError):
         receiver.receive_data(records[record_names[-1]])
+
+
+def test_small_frames_of_one_stream_pass_a_large_frame_of_another():
+    sender, receiver = create_pair()
+    sender.queue_frame(LARGE_FRAME, stream="large")
+    small_frames = [bytes([index]) for index in range(50)]
+    for frame in small_frames:
+        sender.queue_frame(frame, stream="small")
+    receiver.receive_data(pop_bytes(sender, 2 + len(small_frames)))
+    assert list(receiver.frames) == small_frames
+    receiver.receive_data(pop_bytes(sender))
+    assert receiver.frames[-1] == LARGE_FRAME
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_frames_keep_their_order_within_a_stream_and_around_barriers(seed):
+    (sender, receiver), generator = create_pair(), random.Random(seed)
+    streams = generator.choices([None, *map(str, range(4 * SLOT_COUNT))], k=300)
+    frames = [index.to_bytes(2) * generator.choice([1, CHUNK_BYTES + 1]) for index in range(len(streams))]
+    for frame, stream in zip(frames, streams, strict=True):
+        sender.queue_frame(frame, stream=stream)
+        receiver.receive_data(pop_bytes(sender, generator.randrange(2)))
+    receiver.receive_data(pop_bytes(sender))
+    assert sorted(receiver.frames) == frames
+    ranks = {int.from_bytes(frame[:2]): rank for rank, frame in enumerate(receiver.frames)}
+    swapped = [(streams[low], streams[high]) for high in ranks for low in range(high) if ranks[low] > ranks[high]]
+    assert swapped
+    assert all(first != second and None not in (first, second) for first, second in swapped)
+
+
+@pytest.mark.parametrize("sent_record_count", [0, 1, 3])
+def test_withdrawn_frame_ends_at_once_and_frees_its_slot(sent_record_count):
+    sender, receiver = create_pair()
+    for _ in range(2 * SLOT_COUNT):
+        sender.queue_frame(LARGE_FRAME, check=iter([True] * sent_record_count + [False]).__next__, stream="expired")
+    sender.queue_frame(LARGE_FRAME[::2], stream="expired")
+    sender.queue_frame(LARGE_FRAME[1::2], stream="other")
+    receiver.receive_data(pop_bytes(sender))
+    assert set(receiver.frames) == {LARGE_FRAME[::2], LARGE_FRAME[1::2]}
+    assert (sender.unsent_bytes, receiver.is_receiving) == (0, False)

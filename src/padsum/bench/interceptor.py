@@ -14,7 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.protocol import messages, round_messages
 from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import Channel, ConnectionClosedError, Connector
-from padsum.transport.framing import Framing, SendCheck
+from padsum.transport.send_queue import SendCheck
 from padsum.transport.tls import Address, Identity
 
 # An `after_upload` dropout applies when the leader relays the hospital's manifest, which proves that the upload
@@ -197,16 +197,18 @@ class InterceptedChannel:
         self._is_aborted = False
 
     @property
-    def framing(self) -> Framing:
-        return self._channel.framing
+    def is_receiving(self) -> bool:
+        return self._channel.is_receiving
 
     @property
     def received_bytes(self) -> int:
         return self._channel.received_bytes
 
-    def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None:
+    def send(
+        self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
+    ) -> None:
         if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
-            self._channel.send(filtered_frame, is_urgent, check)
+            self._channel.send(filtered_frame, is_urgent, check, stream)
 
     async def receive(self) -> bytes:
         while not self._is_aborted:

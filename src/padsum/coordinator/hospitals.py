@@ -24,7 +24,7 @@ from padsum.protocol.messages import RosterOffer, Witness
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import truncate_text
 from padsum.transport.connection import Connection, ConnectionClosedError
-from padsum.transport.framing import PROTOCOL_VERSION
+from padsum.transport.records import PROTOCOL_VERSION
 from padsum.transport.sessions import record_relayed_peer
 from padsum.transport.tls import Address
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from typing import cast
 
 from padsum.clock import get_monotonic_time
@@ -45,10 +44,17 @@ class MaskedSender:
             self._decline_round(send, UNRECORDED_REASON)
 
     def _send_frame(self, send: Send, frame: bytes) -> None:
-        if reason := self._find_refusal(send):
-            self._decline_round(send, reason)
-        else:
-            self._uplink.send_masked(cast(Upload | Response, send.message), frame, partial(self._find_refusal, send))
+        reason = None
+
+        def may_send() -> bool:
+            """A refusal is final. The connection calls this while it writes, so the Decline follows later."""
+            nonlocal reason
+            if reason is None and (reason := self._find_refusal(send)):
+                asyncio.get_running_loop().call_soon(self._decline_round, send, reason)
+            return reason is None
+
+        if may_send():
+            self._uplink.send_masked(cast(Upload | Response, send.message), frame, may_send)
 
     def _decline_round(self, send: Send, reason: str) -> None:
         is_holding = isinstance(send.message, Upload) and reason != UNRECORDED_REASON

@@ -37,8 +37,8 @@ from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import Abandon, Response, Upload
 from padsum.transport.connection import Channel, Connector
 from padsum.transport.dialer import Dialer
-from padsum.transport.framing import SendCheck
 from padsum.transport.proxy import find_proxy
+from padsum.transport.send_queue import SendCheck
 from padsum.transport.tls import Address, Identity
 
 TICK_S = 0.25
@@ -95,7 +95,7 @@ class Uplink:
     @property
     def is_receiving(self) -> bool:
         channel = self._channels.get(self._name or "")
-        return channel is not None and (channel.framing.is_receiving or self._blobs.is_receiving)
+        return channel is not None and (channel.is_receiving or self._blobs.is_receiving)
 
     @property
     def route_name(self) -> str | None:

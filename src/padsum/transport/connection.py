@@ -11,9 +11,11 @@ from typing import Protocol, cast
 from padsum.errors import PadsumError
 from padsum.system_errors import describe_error
 from padsum.transport.candidates import dial_candidates
-from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
+from padsum.transport.framing import FrameParser, FramingError
 from padsum.transport.proxy import find_proxy, open_tunnel
+from padsum.transport.records import CHUNK_BYTES, HEADER
 from padsum.transport.resolver import resolve_address
+from padsum.transport.send_queue import SendCheck, SendQueue
 from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tcp_counters import read_received_bytes
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
@@ -45,12 +47,14 @@ class Channel(Protocol):
     """What a hospital needs of a connection."""
 
     @property
-    def framing(self) -> Framing: ...
+    def is_receiving(self) -> bool: ...
 
     @property
     def received_bytes(self) -> int: ...
 
-    def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None: ...
+    def send(
+        self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
+    ) -> None: ...
 
     async def receive(self) -> bytes: ...
 
@@ -70,9 +74,10 @@ class Connection(asyncio.Protocol):
         get_frame_limit: Callable[[Identity], int] = lambda _: MAX_FRAME_BYTES,
         on_open: Callable[["Connection"], None] = lambda _: None,
     ) -> None:
-        self.framing = Framing(lambda: get_frame_limit(self.peer))
+        self.framing = FrameParser(lambda: get_frame_limit(self.peer))
         self.close_reason: str | None = None
         self._on_open = on_open
+        self._queue = SendQueue()
         self._transport: asyncio.Transport
         self._readable = asyncio.Event()
         self._is_reading_paused = False
@@ -94,20 +99,21 @@ class Connection(asyncio.Protocol):
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
         return self._peer_certificate
 
-    def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None:
-        """Queue `frame` without blocking. An urgent frame overtakes the others, even one that is sent in part.
+    def send(
+        self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
+    ) -> None:
+        """Queue `frame` without blocking, in the order that SendQueue describes.
 
-        On a closed connection this does nothing; `receive` reports the closure. If `check` fails before all of `frame`
-        has been written, the connection is aborted.
+        On a closed connection this does nothing; `receive` reports the closure.
         """
         if self.close_reason is not None or self._transport.is_closing():
             return
         limit_bytes = MAX_UNSENT_BYTES + 2 * self._max_frame_bytes
-        if self.framing.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
+        if self._queue.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
             self.abort(f"more than {limit_bytes} bytes are unsent")
             return
         self.allow_backlog(len(frame))
-        self.framing.queue_frame(frame, is_urgent, check)
+        self._queue.queue_frame(frame, is_urgent, check, stream)
         self._write_records()
 
     def allow_backlog(self, size_bytes: int) -> None:
@@ -187,12 +193,7 @@ class Connection(asyncio.Protocol):
 
     def _write_records(self, *, ignores_pause: bool = False) -> None:
         while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
-            try:
-                record = self.framing.pop_record()
-            except FrameWithdrawnError as error:
-                self.abort(str(error))
-                return
-            if record is None:
+            if (record := self._queue.pop_record()) is None:
                 return
             _traffic_bytes[0] += sum(map(len, record))
             self._transport.writelines(record)
@@ -205,6 +206,7 @@ class Connection(asyncio.Protocol):
     def _set_closed(self, reason: str) -> None:
         self.close_reason, self._tls_socket = self.close_reason or reason, None
         self.framing.end_stream()
+        self._queue = SendQueue()
         self._readable.set()
 
 

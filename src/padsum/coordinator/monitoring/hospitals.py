@@ -15,7 +15,7 @@ from padsum.protocol.roster import Member
 from padsum.protocol.weights import can_afford_limit
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
-from padsum.transport.framing import PROTOCOL_VERSION
+from padsum.transport.records import PROTOCOL_VERSION
 from padsum.transport.sessions import get_peer_protocol_versions
 
 MIN_TABLE_EPSILON = 0.005
