@@ -47,6 +47,10 @@ class TinyModel:
     rejected_round_id = None
     spent_cost = 0.0
     job_id = "0"
+    cohort_ids = None
+
+    def describe_job(self):
+        return b""
 
     def get_round_cost(self, encoding):
         return RoundCost(self.job_id, "train", 1e9, 1.0, 1.0)

@@ -1,6 +1,7 @@
 """The specification of a training job, which the round log commits as part of the model."""
 
 import math
+import re
 from collections import Counter
 from typing import Annotated, Final, Literal, get_args
 
@@ -11,6 +12,7 @@ from padsum.datasets.policy import VIEW_NAMES, LabelPolicy, Selection
 from padsum.errors import ConfigError, check_range
 
 BUILTIN_TRAINER: Final = "builtin"
+DEFAULT_DATASET_NAME: Final = "default"  # That of `learning.data`.
 NO_BACKBONE: Final = "none"
 MODULE_PREFIX: Final = "torch:"
 FLOWER_PREFIX: Final = "flower:"
@@ -19,6 +21,8 @@ MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
 MAX_TRAINING_S: Final = 86_400.0
+_MAX_HOSPITAL_ID: Final = 65_535
+_DATASET_NAME_PATTERN: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 _DEFAULT_TRAINING_S: Final = 10.0
 _DEFAULT_CLIP_NORM: Final = 0.5
 
@@ -138,8 +142,13 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The `--view` and `--label-map` of the researcher's data set. A hospital's may differ, but not contradict them.
     views: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     label_map: dict[str, tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
+    hospital_ids: tuple[int, ...] | None = None  # The cohort. None is the whole roster, as it changes.
+    dataset: str = DEFAULT_DATASET_NAME
 
     def __post_init__(self) -> None:
+        check_dataset_name("job.dataset", self.dataset)
+        if self.hospital_ids is not None:
+            _check_hospital_ids(self.hospital_ids)
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
         check_range("job.parameter_count", self.parameter_count, 1, MAX_PARAMETER_COUNT)
         check_range("job.max_hospital_weight", self.max_hospital_weight, 1, 1_000_000)
@@ -181,6 +190,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
         is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
+
+    @property
+    def cohort_ids(self) -> frozenset[int] | None:
+        return None if self.hospital_ids is None else frozenset(self.hospital_ids)
 
     @property
     def has_data(self) -> bool:
@@ -260,6 +273,20 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def bound(self) -> int:
         """The largest magnitude of a quantized value in a training round."""
         return (1 << (self.bits - 1)) - 1
+
+
+def check_dataset_name(key: str, name: str) -> None:
+    if not _DATASET_NAME_PATTERN.fullmatch(name):
+        raise ConfigError(f"{key}={name!r} must be 1 to 64 ASCII letters, digits, - or _, and start with no - or _")
+
+
+def _check_hospital_ids(hospital_ids: tuple[int, ...]) -> None:
+    if not hospital_ids:
+        raise ConfigError("job.hospital_ids is empty; omit it for the whole roster")
+    for hospital_id, count in Counter(hospital_ids).items():
+        check_range("each of job.hospital_ids", hospital_id, 0, _MAX_HOSPITAL_ID)
+        if count > 1:
+            raise ConfigError(f"job.hospital_ids has {hospital_id} more than once")
 
 
 def is_module_path(import_path: str) -> bool:

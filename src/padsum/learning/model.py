@@ -24,7 +24,7 @@ from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
+from padsum.learning.signed_job import JobDescription, JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.legacy.model import inputs, replay
 from padsum.legacy.model.upgrade import upgrade_progress
@@ -45,6 +45,8 @@ FIXED_FIELDS: Final = (
     "control_variates",
     "tensors",
     "tensor_roles",
+    "hospital_ids",
+    "dataset",
 )
 REPLAY_ONLY_MESSAGE: Final = (
     "an earlier release has started this job; export it, and continue with `padsum job start --initial-model`"
@@ -83,6 +85,10 @@ class GlobalModel:
     @property
     def job_id(self) -> str:
         return self.progress.job_id
+
+    @cached_property
+    def cohort_ids(self) -> frozenset[int] | None:
+        return self.job.cohort_ids
 
     @property
     def round_count(self) -> int:
@@ -131,6 +137,12 @@ class GlobalModel:
 
     def serialize(self) -> bytes:
         return b"".join(self._iterate_parts())
+
+    def describe_job(self) -> bytes:
+        progress = self.progress
+        signed_job = progress.signed_job or sign_statement(_get_statement(progress), None)
+        statistic_key = progress.statistic_key if progress.kind == "centering" else ""
+        return msgspec.msgpack.encode(JobDescription(signed_job, statistic_key, self.is_finished))
 
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         planned = encoding.plan_encoding(self.progress, honest_count)

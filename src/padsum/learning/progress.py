@@ -226,16 +226,6 @@ class JobProgress(msgspec.Struct, frozen=True):
         return 1 / math.sqrt(max(self.round_cost, 1e-18)) if self.job.privacy.enabled else 0.0
 
     @property
-    def remaining_training_weight(self) -> float:
-        """The weight that the budget affords for the remaining training rounds. It is 1 if there are none."""
-        remaining_count = self._count_releases(self.remaining_round_count)["train"]
-        if not remaining_count or not self.budget:
-            return 1.0
-        remaining_share = (remaining_count + 1) / (self._count_releases(self.job.rounds)["train"] + 1)
-        remaining_cost = max(self.budget - self._get_inherited_cost("train") - self.get_spent_cost("train"), 0.0)
-        return math.sqrt(min(remaining_cost / self._training_budget / remaining_share, 1.0))
-
-    @property
     def statistic_key(self) -> str:
         """The key of the feature statistic that the job computes or reuses, or "" if it can use none."""
         if not self.job.has_center or self.signed_job is None or self.is_replay_only:

@@ -41,6 +41,17 @@ class SignedJob(msgspec.Struct, frozen=True):
         return msgspec.msgpack.decode(self.content, type=JobStatement)
 
 
+class JobDescription(msgspec.Struct, frozen=True):
+    """What a site needs to show and approve a job before it gets any model. Only `signed_job` is signed.
+
+    `statistic_key` is empty unless the job's next round releases that feature statistic.
+    """
+
+    signed_job: SignedJob
+    statistic_key: str = ""
+    is_finished: bool = False
+
+
 def sign_statement(statement: JobStatement, signer: OperatorSigner | None) -> SignedJob:
     content = msgspec.msgpack.encode(statement)
     return SignedJob(content, None if signer is None else signer.sign("job", content))

@@ -36,6 +36,10 @@ class Model(Protocol):
     def job_id(self) -> str: ...
 
     @property
+    def cohort_ids(self) -> frozenset[int] | None:
+        """The signed set of hospitals that may contribute and get the model, or None for the whole roster."""
+
+    @property
     def task(self) -> Task: ...
 
     @property
@@ -58,6 +62,9 @@ class Model(Protocol):
         """The latest saved round whose sum healthy hospitals cannot have produced."""
 
     def serialize(self) -> bytes: ...
+
+    def describe_job(self) -> bytes:
+        """Return what a site needs to approve the job. It has no parameter or metric, and rarely changes."""
 
     def is_release(self, encoding: bytes = b"", /) -> bool:
         """Return whether the next round falls under `protocol.releases`. Without `encoding`, it has full weight."""

@@ -10,7 +10,6 @@ from padsum.learning.job import JobSpec
 from padsum.learning.signed_job import Count
 from padsum.protocol.costs import Amount, JobId
 
-DEFAULT_DATASET_NAME: Final = "default"  # That of `learning.data`.
 _BUDGET_SHARE: Final = 0.115
 # That share of the budget at epsilon 8. Later jobs inherit the statistic, so it has at least this much noise.
 _MAX_COST: Final = 0.32
@@ -26,9 +25,9 @@ class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cost: Amount
 
 
-def get_statistic_key(job: JobSpec, parameter_digest: bytes, dataset_name: str = DEFAULT_DATASET_NAME) -> str:
+def get_statistic_key(job: JobSpec, parameter_digest: bytes) -> str:
     """Return the name under which the statistic is released once. A module's own encoder is a backbone by itself."""
-    key = f"{dataset_name}/{job.backbone}/{job.feature_count}"
+    key = f"{job.dataset}/{job.backbone}/{job.feature_count}"
     if job.image_size is None:
         return key
     encoder = msgspec.msgpack.encode((job.trainer, job.trainer_options, job.tensors, parameter_digest), order="sorted")
