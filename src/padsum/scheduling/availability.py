@@ -19,7 +19,7 @@ class HospitalState(IntEnum):
     REMOVED = 0  # not in the roster, has left, or would refuse the plan's policy
     ABSENT = 1  # disconnected or silent
     BUSY = 2  # connected, but catching up or still sending an earlier upload
-    ABSTAINING = 3  # will send no update
+    ABSTAINING = 3  # will send no update, or is outside the cohort
     TRAINING = 4
     READY = 5
 
@@ -60,20 +60,31 @@ class AvailabilityTable:
 
     def __init__(self) -> None:
         self.rows = np.zeros(0, ROW)
+        # All of the roster may hold pads, but only the cohort contributes.
         self.member_ids: tuple[int, ...] = ()
+        self.cohort_ids: tuple[int, ...] = ()
+        self.is_in_cohort: Mask = np.zeros(0, dtype=bool)
+        # Grows with every event that may change a decision.
+        self.change_count = 0
         # From a failure until READY, for all hospitals together.
         self.outages_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
         # When a hospital last returned that had missed an opening. A dropout that only reconnects does not count.
         self.returned_at = self._opened_at = -np.inf
 
-    def set_members(self, member_ids: Collection[int], now: float) -> None:
-        """Call this at the start, and after a change of the roster or job. All members are then expected soon."""
+    def set_members(self, member_ids: Collection[int], now: float, cohort_ids: Collection[int] | None = None) -> None:
+        """Call this at the start, and after a change of the roster or job. All members are then expected soon.
+
+        Without `cohort_ids`, all members contribute.
+        """
         new_ids = to_indexes(set(member_ids).difference(self.member_ids))
         added_count = max(max(member_ids, default=-1) + 1 - len(self.rows), 0)
         self.rows = np.append(self.rows, np.repeat(_NEW_ROW, added_count))
         self.rows[to_indexes(set(self.member_ids).difference(member_ids))] = _NEW_ROW
         self.rows["state"][new_ids], self.rows["failed_at"][new_ids] = HospitalState.ABSENT, now
         self.member_ids = tuple(sorted(member_ids))
+        self.cohort_ids = self.member_ids if cohort_ids is None else tuple(sorted({*member_ids} & {*cohort_ids}))
+        self.is_in_cohort = np.isin(np.arange(len(self.rows)), self.cohort_ids)
+        self.change_count += 1
         is_expected = self.rows["state"] > HospitalState.ABSENT
         is_expected[new_ids] = True
         self.rows["expected_at"][is_expected] = now + self.rows["training_s"][is_expected]
@@ -86,6 +97,7 @@ class AvailabilityTable:
             return
         previous_states, failed_at = rows["state"][ids], rows["failed_at"][ids]
         rows["state"][ids] = state
+        self.change_count += 1
         if state is HospitalState.READY:
             # The first connection to this leader ends no outage.
             outages_s = (now - failed_at)[np.isfinite(failed_at) & np.isfinite(rows["invited_at"][ids])]
@@ -112,6 +124,7 @@ class AvailabilityTable:
         """A hospital may start to train only when its round has ended, so it is not late before."""
         rows, ids = self.rows, to_indexes(contributor_ids)
         ids = ids[rows["state"][ids] > HospitalState.ABSENT]
+        self.change_count += 1
         if has_trained_ahead:
             rows["expected_at"][ids] = np.maximum(rows["expected_at"][ids], now)
         else:

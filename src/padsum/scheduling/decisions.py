@@ -36,6 +36,11 @@ class Wait(msgspec.Struct, frozen=True):
     is_key_expiring: bool = False
     is_endless: bool = False
 
+    def get_reason(self, now: float) -> str:
+        """A job is not planned again before it is due, so `reason` has no remaining time."""
+        is_pacing = self.cause is WaitCause.PACING
+        return f"the next round is due in {max(self.retry_at - now, 0):.0f} s" if is_pacing else self.reason
+
 
 class Overlap(IntEnum):
     NONE = 0  # hospitals train once the round has ended

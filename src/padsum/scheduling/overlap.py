@@ -19,7 +19,7 @@ class OverlapRule:
         self.collections_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.confirmations_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.durations_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self._settings = settings
+        self.settings = settings
 
     @property
     def collection_s(self) -> float:
@@ -34,11 +34,11 @@ class OverlapRule:
 
         `slow_upload_s` is the longest upload that some rounds await although it takes much longer than the others.
         """
-        if self._settings.max_active_rounds == 1:
+        if self.settings.max_active_rounds == 1:
             return Overlap.NONE
         if not self.durations_s:
-            return Overlap.NONE if self._settings.interval_s else Overlap.TRAINING
-        period_s = max(period_s, self._settings.interval_s)
+            return Overlap.NONE if self.settings.interval_s else Overlap.TRAINING
+        period_s = max(period_s, self.settings.interval_s)
         # Rounds that share their failures need that many more spares, and so more key.
         shared_period_s = period_s * (1 + failure_rate)
         if MIN_GAIN_FACTOR * shared_period_s < slow_upload_s:

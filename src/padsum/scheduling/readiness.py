@@ -46,7 +46,7 @@ class ReadinessPolicy:
         self.ready_fraction = UP_FRACTION
         self.required_count = 0
         self._table = table
-        self._settings = settings
+        self.settings = settings
         self._opened_at = -math.inf
         # Since when the next round, and the last one, could have opened with `min_participants`.
         self._possible_since = self._last_possible_since = math.inf
@@ -54,14 +54,14 @@ class ReadinessPolicy:
     @property
     def grace_s(self) -> float:
         """How long a round that could open waits for failed hospitals."""
-        return max(OVERDUE_FACTOR * (self.cycle_s - self._settings.interval_s), self._settings.straggler_timeout_s)
+        return max(OVERDUE_FACTOR * (self.cycle_s - self.settings.interval_s), self.settings.straggler_timeout_s)
 
     def get_deadline(self, requires_full_participation: bool) -> float:
         """Return when the wait for failed hospitals ends or, with `requires_full_participation`, that for all."""
         if not requires_full_participation:
             return self._possible_since + self.grace_s
         turnaround_s = self._table.get_turnarounds()[self._table.rows["state"] > HospitalState.ABSENT].max(initial=0)
-        timeout_s = max(self._settings.timeout_s, self._settings.interval_s, OVERDUE_FACTOR * float(turnaround_s))
+        timeout_s = max(self.settings.timeout_s, self.settings.interval_s, OVERDUE_FACTOR * float(turnaround_s))
         return self._possible_since + min(timeout_s, MAX_ROUND_TIMEOUT_S)
 
     def restart_deadline(self) -> None:
@@ -79,7 +79,7 @@ class ReadinessPolicy:
                 # A wait that brought nobody back must not lengthen the next one.
                 cycle_s = min(cycle_s, max(now - self._opened_at - self.grace_s, min_cycle_s))
             self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
-            self.cycle_s += (max(cycle_s, self._settings.interval_s) - self.cycle_s) / self.sample_count
+            self.cycle_s += (max(cycle_s, self.settings.interval_s) - self.cycle_s) / self.sample_count
         self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
 
     def record_collection(self, duration_s: float) -> None:

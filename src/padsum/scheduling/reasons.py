@@ -48,6 +48,11 @@ def _describe_states(states: States, is_named: Mask) -> str:
     return "".join(f"; {text}: {format_ids('hospital', ids)}" for text, ids in groups if ids)
 
 
+def explain_reserved_key(job_count: int, retry_at: float) -> Wait:
+    subject = "another job, which goes" if job_count == 1 else f"{job_count} other jobs, which go"
+    return Wait(f"waiting for key: it is reserved for {subject} first", WaitCause.KEY, retry_at)
+
+
 def explain_missing_key(network: Network, proposal: Proposal, settings: RoundSettings, retry_at: float) -> Wait:
     """Name the links that are furthest from holding the key of the round, and the sites that have mostly dead links."""
     is_link = np.tri(len(network.hospital_ids), network.hub_count, -1, dtype=bool)

@@ -21,7 +21,7 @@ from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
-from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.settings import MAX_RETRY_S
 
 
@@ -36,7 +36,6 @@ class RoundPlanner:
         timing: Timing,
     ) -> None:
         self.widths = WidthController()
-        self.next_decision_at = -math.inf
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
@@ -61,7 +60,7 @@ class RoundPlanner:
             self._low_weights.pop(hospital_id, None)
 
     def plan_round(
-        self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, now: float
+        self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, allocation: Allocation, now: float
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
@@ -84,13 +83,13 @@ class RoundPlanner:
             excluded_ids=suspended_ids.intersection(live_ids),
             requires_full_participation=model.is_statistic_round,
             holder_only_ids=holder_only_ids,
+            allocation=allocation,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
             # The scheduler repeats its last wait for a moment, whoever is invited.
             if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE) and decision is not self._last_wait:
                 self._record_blocking_wait(decision, now)
-            self.next_decision_at = now + scheduler.decision_interval_s
             if decision.is_key_expiring:
                 timing.record_key_expiry(timeout_s, lifetimes.quorum_s)
             if decision.cause == WaitCause.KEY_SHORTAGE:
@@ -98,7 +97,7 @@ class RoundPlanner:
             return decision
         sender_ids, min_participants = decision.layout.contributor_ids, decision.min_participants
         is_probe, weight_limit = self.draw is not None and self.draw.is_probe, self.weight_limit
-        site_count = len(sessions.member_ids)
+        site_count = len(scheduler.availability.cohort_ids)
         release_size = max(get_min_release_size(site_count, self._policy.collusion_threshold), self._min_participants)
         can_release = (
             len(set(sender_ids) - self._low_weights.keys()) >= release_size
@@ -134,12 +133,11 @@ class RoundPlanner:
     def _await_release(self, release_size: int, now: float) -> Wait | None:
         """Give missing sites the time of any statistic round. Then a round without weight ends the job's attempt."""
         refusing_ids = {key for key, item in self._sessions.abstentions.items() if item in ("refused", "left")}
-        possible_count = len(set(self._sessions.member_ids) - self._low_weights.keys() - refusing_ids)
+        possible_count = len(set(self._scheduler.availability.cohort_ids) - self._low_weights.keys() - refusing_ids)
         if possible_count < release_size or now >= self._scheduler.quorum.get_deadline(
             requires_full_participation=True
         ):
             return None
-        self.next_decision_at = now + self._scheduler.decision_interval_s
         reason = f"waiting briefly for {release_size} hospitals, which the feature statistic needs"
         return Wait(reason, WaitCause.READINESS, now + MAX_RETRY_S)
 
@@ -165,8 +163,9 @@ class RoundPlanner:
         return holder_only_ids if self.draw is None else holder_only_ids | self.draw.excluded_ids
 
     def _count_contributors(self) -> int:
-        """If too few are ready for a round, the scheduler can only preview one, in which every holder contributes."""
-        states = self._scheduler.availability.rows["state"]
+        """If too few are ready for a round, the scheduler can only preview one with all connected members."""
+        availability = self._scheduler.availability
+        states = availability.rows["state"][availability.is_in_cohort]
         if (ready_count := int(np.count_nonzero(states == HospitalState.READY))) >= self._min_participants:
             return ready_count
         return int(np.count_nonzero(states >= HospitalState.ABSTAINING))

@@ -1,0 +1,171 @@
+"""Decides which job plans next, and on which stock (journal/decisions/key-allocator.md).
+
+The jobs are totally ordered, and each plans on the stock that the reservations of the earlier ones leave.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+from statistics import median_low
+
+import numpy as np
+
+from padsum.scheduling.availability import SAMPLE_COUNT
+from padsum.scheduling.network import STOCK_HORIZON_S
+from padsum.scheduling.reservations import KeyDemand, KeyPools, Reservation
+from padsum.scheduling.scheduler import Allocation, Scheduler
+from padsum.scheduling.shares import compute_served_fractions
+
+# A paced job leaves later priorities half of the links' rate while it accumulates, if its key is then still complete
+# within this part of the interval. The rest is for a change of leader and for the repetition of a lost round.
+ACCUMULATION_FRACTION = 0.25
+
+
+class Priority(IntEnum):
+    WITHIN_SHARE = 0  # paced jobs that ask for at most their max-min fair share, by the end of their interval
+    ABOVE_SHARE = 1  # the other paced jobs, by virtual time
+    UNPACED = 2  # by virtual time
+
+
+@dataclass(eq=False)
+class _Job:
+    job_id: str
+    scheduler: Scheduler
+    weight: float
+    priority: Priority
+    # The key bytes of its rounds per unit of weight, as in start-time fair queueing.
+    virtual_time: float
+    # The key bytes of its rounds, decayed over STOCK_HORIZON_S.
+    recent_bytes: float = 0.0
+    opened_at: float = -math.inf
+
+    @property
+    def is_paced(self) -> bool:
+        return self.priority is not Priority.UNPACED
+
+    @property
+    def virtual_cost(self) -> float:
+        demand = self.scheduler.key_demand
+        return 0.0 if demand is None else demand.total_bytes / self.weight
+
+    def get_rank(self, now: float) -> tuple[Priority, float, float, str]:
+        deadline = self.scheduler.grid.get_end(now) if self.priority is Priority.WITHIN_SHARE else math.inf
+        return self.priority, deadline, self.virtual_time, self.job_id
+
+
+class KeyAllocator:
+    """Plan the jobs that may open a round in the order of `sort_jobs`, each with its `allocate_key`.
+
+    Call `record_open` for each round. A job's demand, and whether it waits for key, are read from its scheduler.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: dict[str, _Job] = {}
+        # For paced and for unpaced jobs: those that opened the latest rounds.
+        self._recent_jobs = {is_paced: deque[_Job](maxlen=SAMPLE_COUNT) for is_paced in (False, True)}
+        self._opened_at = self._shares_due_at = -math.inf
+
+    def set_job(self, job_id: str, scheduler: Scheduler, weight: float) -> None:
+        """Add a running job, or adopt a change of its weight or of its scheduler's interval."""
+        job, is_paced = self._jobs.get(job_id), scheduler.settings.interval_s > 0
+        if job is None or job.scheduler is not scheduler or job.is_paced != is_paced:
+            # Jobs with rare, large rounds are far behind or ahead of the others.
+            virtual_time = median_low([item.virtual_time for item in self._recent_jobs[is_paced]] or [0.0])
+            priority = Priority.WITHIN_SHARE if is_paced else Priority.UNPACED
+            job = self._jobs[job_id] = _Job(job_id, scheduler, weight, priority, virtual_time)
+        job.weight, self._shares_due_at = weight, -math.inf
+
+    def remove_job(self, job_id: str) -> None:
+        self._jobs.pop(job_id, None)
+        self._shares_due_at = -math.inf
+
+    def sort_jobs(self, job_ids: Iterable[str], now: float) -> list[str]:
+        self._update_priorities(now)
+        return sorted(job_ids, key=lambda job_id: self._jobs[job_id].get_rank(now))
+
+    def allocate_key(self, job_id: str, now: float) -> Allocation:
+        job = self._jobs[job_id]
+        others, rank = [other for other in self._jobs.values() if other is not job], job.get_rank(now)
+        earlier = [other for other in others if other.scheduler.reserved_since <= now and other.get_rank(now) < rank]
+        earlier.sort(key=lambda other: other.get_rank(now))
+        reservations = [
+            Reservation(demand, min(fraction, 1.0), other.scheduler.is_blocked_by_key)
+            for other in earlier
+            if (demand := other.scheduler.key_demand) and (fraction := _get_reserved_fraction(other, job, now)) > 0
+        ]
+        return Allocation(
+            reservations,
+            contended_at=now if reservations else max((other.opened_at for other in others), default=-math.inf),
+            other_load=sum(other.scheduler.key_load for other in others),
+            job_count=len(self._jobs),
+        )
+
+    def record_open(self, job_id: str, demand: KeyDemand, now: float) -> None:
+        decay = math.exp((self._opened_at - now) / STOCK_HORIZON_S)
+        for job in self._jobs.values():
+            job.recent_bytes *= decay
+        job = self._jobs[job_id]
+        job.recent_bytes += demand.total_bytes
+        job.virtual_time += demand.total_bytes / job.weight
+        job.opened_at = self._opened_at = now
+        self._recent_jobs[job.is_paced].append(job)
+        self._limit_credit(job.is_paced)
+
+    def get_key_share(self, job_id: str) -> float:
+        """Return the job's part of the key that the running jobs' recent rounds have taken."""
+        job = self._jobs.get(job_id)
+        if job is None or not job.recent_bytes:
+            return 0.0
+        return job.recent_bytes / sum(other.recent_bytes for other in self._jobs.values())
+
+    def is_above_share(self, job_id: str) -> bool:
+        """Return whether the paced jobs ask for more key than there is, and this one for more than its share."""
+        return job_id in self._jobs and self._jobs[job_id].priority is Priority.ABOVE_SHARE
+
+    def _limit_credit(self, is_paced: bool) -> None:
+        """Close the gaps in virtual time that no round spans. A job thus cannot save up a share that it left unused."""
+        jobs = [job for job in self._jobs.values() if job.is_paced == is_paced]
+        jobs.sort(key=lambda job: job.virtual_time)
+        shift, finish_time = 0.0, jobs[0].virtual_time
+        for job in jobs:
+            shift = max(shift, job.virtual_time - job.virtual_cost - finish_time)
+            job.virtual_time -= shift
+            finish_time = max(finish_time, job.virtual_time + job.virtual_cost)
+
+    def _update_priorities(self, now: float) -> None:
+        """The shares follow the demands and the reported rates."""
+        if now < self._shares_due_at:
+            return
+        demands = {job: demand for job in self._jobs.values() if job.is_paced and (demand := job.scheduler.key_demand)}
+        if len(demands) < 2:
+            for job in demands:
+                job.priority = Priority.WITHIN_SHARE
+            return
+        scheduler = next(iter(demands)).scheduler
+        pools = KeyPools(network := scheduler.get_network(scheduler.availability.member_ids, now))
+        supply, loads = network.supply.ravel(), []
+        for job, demand in demands.items():
+            indexes, debit_bytes = pools.list_debits(demand)
+            # The job's next plan does without the links that have failed since its last one.
+            is_live = supply[indexes] > 0
+            loads.append((indexes[is_live], debit_bytes[is_live] / job.scheduler.settings.interval_s))
+        fractions = compute_served_fractions(loads, np.array([job.weight for job in demands]), supply)
+        for job, fraction in zip(demands, fractions, strict=True):
+            job.priority = Priority.WITHIN_SHARE if fraction >= 1 else Priority.ABOVE_SHARE
+        self._shares_due_at = now + scheduler.stock.max_report_age_s
+
+
+def _get_reserved_fraction(job: _Job, later: _Job, now: float) -> float:
+    """Return the part of its next round's key that `job` may keep from `later`."""
+    if job.priority is later.priority and job.priority is not Priority.WITHIN_SHARE:
+        # The reservation grows as the later job takes key, so both get their shares without a gap.
+        return (later.virtual_time - job.virtual_time) / job.virtual_cost
+    scheduler = job.scheduler
+    if job.priority is Priority.WITHIN_SHARE and later.priority is not Priority.WITHIN_SHARE:
+        accumulation_s = 2 * scheduler.period_s
+        due_at = scheduler.due_at + ACCUMULATION_FRACTION * scheduler.settings.interval_s
+        if now < scheduler.reserved_since + accumulation_s <= due_at:
+            return (now - scheduler.reserved_since) / accumulation_s
+    return 1.0
