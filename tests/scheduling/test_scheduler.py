@@ -176,7 +176,7 @@ def test_first_lost_round_is_retried_at_once_and_further_ones_back_off(interval_
     delays = []
     for now in range(0, 1200, 100):
         run_round(scheduler, now, saved=False)
-        report_stock(scheduler, 1e7, now)
+        report_stock(scheduler, 1e7, now + 1e-6)
         decision = plan_layout(scheduler, now)
         delays.append(0 if isinstance(decision, Layout) else decision.retry_at - now)
 

@@ -98,7 +98,7 @@ class KeyAllocator:
         return Allocation(
             reservations,
             contended_at=now if reservations else max((other.opened_at for other in others), default=-math.inf),
-            other_load=sum(other.scheduler.key_load for other in others),
+            other_load=sum(other.scheduler.get_key_load(now) for other in others),
             job_count=len(self._jobs),
         )
 
@@ -145,7 +145,7 @@ class KeyAllocator:
             return
         scheduler = next(iter(demands)).scheduler
         pools = KeyPools(network := scheduler.get_network(scheduler.availability.member_ids, now))
-        supply, loads = network.supply.ravel(), []
+        supply, loads = np.append(network.supply, network.group_rates), []
         for job, demand in demands.items():
             indexes, debit_bytes = pools.list_debits(demand)
             # The job's next plan does without the links that have failed since its last one.

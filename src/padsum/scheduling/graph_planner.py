@@ -36,7 +36,9 @@ class GraphPlanner:
         for hospital_id in layout.contributor_ids:
             del self._exclusion_counts[hospital_id]
 
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, coverage: Coverage) -> Proposal:
+    def propose_round(
+        self, network: Network, sizer: PadSizer, min_period_s: float, coverage: Coverage, spare_period_s: float = 0.0
+    ) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))

@@ -51,10 +51,13 @@ class Proposal:
 
 
 class Planner(Protocol):
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, coverage: Coverage) -> Proposal:
+    def propose_round(
+        self, network: Network, sizer: PadSizer, min_period_s: float, coverage: Coverage, spare_period_s: float = 0.0
+    ) -> Proposal:
         """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS.
 
-        The hospitals allow a round every `min_cycle_s`, so a round that key allows more often is no better.
+        The hospitals and the pacing allow a round every `min_period_s`, so one that key allows more often is no better.
+        Extra spares may raise its period up to `spare_period_s`.
         """
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...

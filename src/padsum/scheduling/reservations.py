@@ -48,13 +48,15 @@ class Reservation:
 
 
 class KeyPools:
-    """The links of a network as one vector, and the part of their stock that `reservations` keep, in that order."""
+    """A network's links, then its capacity groups, as one vector. `reservations` keep a part of their stock."""
 
     def __init__(self, network: Network, reservations: Sequence[Reservation] = ()) -> None:
-        self.stock_bytes, self.rates = network.stock_bytes.ravel(), network.rates.ravel()
+        self.stock_bytes = np.append(network.stock_bytes, network.group_stock_bytes)
+        self.rates = np.append(network.rates, network.group_rates)
         self.reserved_bytes = np.zeros_like(self.stock_bytes)
         self._network = network
-        self._capacity_bytes = np.maximum(network.capacity_bytes.ravel(), self.stock_bytes)
+        capacity_bytes = np.append(network.capacity_bytes, np.full(len(network.group_rates), np.inf))
+        self._capacity_bytes = np.maximum(capacity_bytes, self.stock_bytes)
         # What the reservations will take, including the key that is generated before their rounds open.
         self._claimed_bytes = np.zeros_like(self.stock_bytes)
         self._positions = np.full(int(network.hospital_ids.max(initial=0)) + 2, -1)
@@ -68,10 +70,16 @@ class KeyPools:
         rows, columns = self._positions.take(higher_ids, mode="clip"), self._positions.take(lower_ids, mode="clip")
         is_known = (rows >= 0) & (columns >= 0) & (columns < network.hub_count)
         indexes, pad_counts = (rows * network.hub_count + columns)[is_known], pad_counts[is_known]
+        group_pad_counts = np.zeros(0)
+        if len(network.group_rates):
+            link_pad_counts = np.bincount(indexes, pad_counts, network.rates.size).reshape(network.rates.shape)
+            group_pad_counts = network.group_index.sum_by_group(link_pad_counts.astype(float))
         if isinstance(network.is_split, np.ndarray):
             # One direction has only half of the link's rate.
             pad_counts = np.where(network.is_split.ravel()[indexes], 2, pad_counts)
-        return indexes, pad_counts * float(demand.pad_bytes)
+        groups = np.flatnonzero(group_pad_counts)
+        debit_bytes = np.append(pad_counts, group_pad_counts[groups]).astype(float) * demand.pad_bytes
+        return np.append(indexes, network.rates.size + groups), debit_bytes
 
     def predict_delay(self, demand: KeyDemand) -> float:
         """Return when half of the pools of `demand` have unreserved key for it. Skips may replace the others."""
@@ -81,11 +89,12 @@ class KeyPools:
     def build_free_network(self) -> Network:
         """Return the network without the reserved key."""
         network, hub_count = self._network, self._network.hub_count
-        reserved_bytes = self.reserved_bytes.reshape(network.stock_bytes.shape).copy()
+        reserved_bytes = self.reserved_bytes[: network.rates.size].reshape(network.rates.shape).copy()
         reserved_bytes[:hub_count] += reserved_bytes[:hub_count].T.copy()
-        stock_bytes = np.maximum(network.stock_bytes - reserved_bytes, 0)
+        group_stock_bytes = np.maximum(network.group_stock_bytes - self.reserved_bytes[network.rates.size :], 0)
+        network = replace(network, group_stock_bytes=group_stock_bytes)
         if network.is_split is False:
-            return replace(network, stock_bytes=stock_bytes)
+            return replace(network, stock_bytes=np.maximum(network.stock_bytes - reserved_bytes, 0))
         outgoing_bytes = np.maximum(network.stock_bytes + network.imbalance_bytes - reserved_bytes, 0) / 2
         incoming_bytes = np.maximum(network.stock_bytes - network.imbalance_bytes - reserved_bytes, 0) / 2
         return replace(

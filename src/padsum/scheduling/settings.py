@@ -9,6 +9,7 @@ from padsum.masking.policy import SchemeName
 
 MAX_ROUND_TIMEOUT_S = 600
 MAX_AGGREGATOR_COUNT = 64
+MAX_ACTIVE_JOB_COUNT = 960
 # What cannot be done now, and has no event to wait for, is tried again after at most this long.
 MAX_RETRY_S = 0.5
 # A leader assigns round IDs no faster. Forced recoveries and the hospitals' replay windows rely on that.
@@ -36,6 +37,8 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_active_rounds: int = MAX_ACTIVE_ROUND_COUNT
     # The aggregators that hospitals are spread over. 0 prefers the leader, and None decides by the load.
     aggregator_count: int | None = None
+    # Further jobs are queued.
+    max_active_jobs: int = 128
 
     def __post_init__(self) -> None:
         if self.graph_degree < 0:
@@ -47,6 +50,10 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not 0 <= (self.aggregator_count or 0) <= MAX_AGGREGATOR_COUNT:
             raise ConfigError(
                 f"rounds.aggregator_count={self.aggregator_count} is not between 0 and {MAX_AGGREGATOR_COUNT}"
+            )
+        if not 1 <= self.max_active_jobs <= MAX_ACTIVE_JOB_COUNT:
+            raise ConfigError(
+                f"rounds.max_active_jobs={self.max_active_jobs} is not between 1 and {MAX_ACTIVE_JOB_COUNT}"
             )
         if not 1 <= self.max_active_rounds <= MAX_ACTIVE_ROUND_COUNT:
             raise ConfigError(

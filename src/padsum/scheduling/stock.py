@@ -255,9 +255,6 @@ class StockTable:
             self._failed_peer_ids.pop(hospital_id, None)
             self._undrawn_round_ids.pop(hospital_id, None)
 
-    def expire_reports(self) -> None:
-        self._reported_at.clear()
-
     def select_reporting(self, hospital_ids: Collection[int], now: float, since: float = -math.inf) -> list[int]:
         """Return, sorted, the hospitals whose report is fresh and arrived at `since` or later.
 

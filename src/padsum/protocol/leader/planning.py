@@ -21,7 +21,7 @@ from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
-from padsum.scheduling.scheduler import Allocation, Scheduler
+from padsum.scheduling.scheduler import SOLE_ALLOCATION, Allocation, Scheduler
 from padsum.scheduling.settings import MAX_RETRY_S
 
 
@@ -36,6 +36,7 @@ class RoundPlanner:
         timing: Timing,
     ) -> None:
         self.widths = WidthController()
+        self.next_decision_at = -math.inf
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
@@ -60,7 +61,13 @@ class RoundPlanner:
             self._low_weights.pop(hospital_id, None)
 
     def plan_round(
-        self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, allocation: Allocation, now: float
+        self,
+        round_id: int,
+        model: Model,
+        live_ids: Set[int],
+        timeout_s: float,
+        now: float,
+        allocation: Allocation = SOLE_ALLOCATION,
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
@@ -90,6 +97,7 @@ class RoundPlanner:
             # The scheduler repeats its last wait for a moment, whoever is invited.
             if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE) and decision is not self._last_wait:
                 self._record_blocking_wait(decision, now)
+            self.next_decision_at = now + scheduler.decision_interval_s
             if decision.is_key_expiring:
                 timing.record_key_expiry(timeout_s, lifetimes.quorum_s)
             if decision.cause == WaitCause.KEY_SHORTAGE:
