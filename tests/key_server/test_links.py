@@ -5,7 +5,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from padsum.config.keys import KeySupply, compute_shard_boundaries
-from padsum.key_server.links import NO_POOL, LinkTable, Totals
+from padsum.key_server.links import NO_POOL, LinkTable
+from padsum.key_server.pools import Totals
+from padsum.scheduling.capacity import Trunk
 from tests.support.keys import ManualClock
 
 LIFETIME_S = 20
@@ -71,6 +73,36 @@ def test_membership_change_keeps_stock_and_starts_new_links_empty():
     assert table.get_links() == [(0, 1), (0, 7), (1, 7)]
     assert table.get_stock(table.find_pools(0, [1, 7]), 0, clock.now).tolist() == [24, 4]
     assert table.get_totals().generated_bytes == 3 * 20 + 3 * 4
+
+
+@pytest.mark.parametrize("standard_only", [False, True])
+def test_draw_takes_from_its_link_and_every_group_that_contains_it(standard_only):
+    trunks = (Trunk((0, 1), (2, 3), 1), Trunk((0,), (3,), 2))
+    table, clock = create_table(4, site_bytes_per_s=3, trunks=trunks, standard_only=standard_only)
+    table.reset_pools(10)
+    assert table.take_key(table.find_pools(3, [0, 1, 2]), 4, 0, clock.now)[0].all()
+    assert table.get_group_stock(3, 0, clock.now) == {"device of hospital 3": 18, "trunk 1": 2, "trunk 2": 16}
+    assert table.get_group_stock(1, 0, clock.now) == {"device of hospital 1": 26, "trunk 1": 2}
+    assert [table.get_deliverable_bytes(pool, 0, clock.now) for pool in table.find_pools(2, [0, 3])] == [2, 18]
+
+
+def test_short_group_supplies_none_of_its_links_and_loses_nothing():
+    table, clock = create_table(4, site_bytes_per_s=3, trunks=(Trunk((0, 1), (2, 3), 1),))
+    table.reset_pools(10)
+    pools = table.find_pools(0, [1, 2, 3])
+    assert table.take_key(pools, 6, 0, clock.now)[0].tolist() == [True, False, False]
+    assert table.get_stock(pools, 0, clock.now).tolist() == [34, 40, 40]
+    assert table.get_group_stock(0, 0, clock.now) == {"device of hospital 0": 24, "trunk 1": 10}
+
+
+def test_group_key_expires_like_a_links_and_limits_the_pads_lifetime():
+    table, clock = create_table(2, site_bytes_per_s=8)
+    clock.now += 100
+    table.set_hospitals(range(3))
+    clock.now += 2
+    assert table.get_group_stock(0, 5, clock.now) == {"device of hospital 0": 8 * (LIFETIME_S - 5)}
+    assert table.get_group_stock(2, 5, clock.now) == {"device of hospital 2": 16}
+    assert table.take_key(table.find_pools(0, [2]), 8, 5, clock.now)[1].tolist() == [5]
 
 
 def test_unknown_links_are_ignored_and_invalid_rates_refused():

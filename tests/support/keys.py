@@ -121,11 +121,13 @@ class KeyNetwork:
 @asynccontextmanager
 async def start_key_network(directory, **supply_fields):
     async with AsyncExitStack() as stack:
-        federation = Federation(hospital_count=HOSPITAL_COUNT, key_server_count=2, key=KeySupply(**supply_fields))
+        supply = KeySupply(**supply_fields)
+        server_count = 1 if supply.has_groups else 2
+        federation = Federation(hospital_count=HOSPITAL_COUNT, key_server_count=server_count, key=supply)
         provision_federation(federation, directory / "federation", stack.enter_context(PortAllocator()))
         network = KeyNetwork(directory / "federation", stack)
         stack.push_async_callback(network.stop_servers)
-        for server_id in range(2):
+        for server_id in range(server_count):
             await network.start_server(server_id)
         yield network
 

@@ -127,6 +127,11 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         _reject_duplicates("operators", [*self.operators, *self.read_only_operators])
         _reject_duplicates("hospital.name", [spec.name for spec in self.hospitals if spec.name])
         self.get_policy()
+        if self.key.has_groups and self.get_key_server_count() > 1:
+            raise ValueError(
+                f"key_server_count = {self.get_key_server_count()}: expected at most 1 with key.site_bytes_per_s or "
+                "[[key.trunk]], because key servers cannot share a pool"
+            )
         if self.get_key_server_count():
             compute_shard_boundaries(self.get_hospital_count(), self.get_key_server_count(), self.key.hub_count)
             remaining_fraction = 1 - self.key.standard_only * self.key.max_key_age_s / self.key.lifetime_s
@@ -150,7 +155,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def get_key_server_count(self) -> int:
         if self.key_server_count is not None:
             return self.key_server_count
-        default_count = choose_key_server_count(self.get_hospital_count())
+        default_count = choose_key_server_count(self.get_hospital_count(), self.key)
         return len(self.key_servers) or min(default_count, self.key.hub_count or default_count)
 
     def get_policy(self) -> Policy:
@@ -186,6 +191,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 devices=hospital.key_devices,
                 hub_count=self.key.hub_count,
                 shard_by=self.key.shard_by,
+                capacity=self.key.capacity,
                 round_interval_s=self.rounds.interval_s,
                 parameter_count=(self.job or JobSpec()).parameter_count,
             )
@@ -193,7 +199,9 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ConfigError(f"hospital[{hospital_id}].key_device: {error}") from None
 
 
-def choose_key_server_count(hospital_count: int) -> int:
+def choose_key_server_count(hospital_count: int, supply: KeySupply | None = None) -> int:
+    if supply is not None and supply.has_groups:
+        return 1
     return max(min(hospital_count // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT), 1)
 
 
@@ -232,6 +240,12 @@ def check_new_federation(federation: Federation) -> None:
             f'rounds.scheme = "graph" needs links between all hospitals: remove key.hub_count = {hub_count}, '
             'or use "striped"'
         )
+    for index, trunk in enumerate(federation.key.trunks):
+        # A side may also name hospitals that join later.
+        if max(min(trunk.side_a), min(trunk.side_b)) >= federation.get_hospital_count():
+            raise ConfigError(
+                f"key.trunk[{index}] has no link: the hospital IDs are 0 to {federation.get_hospital_count() - 1}"
+            )
     listed_devices = dict(enumerate(spec.key_devices for spec in federation.hospitals))
     devices_by_hospital = {key: listed_devices.get(key, ()) for key in range(federation.get_hospital_count())}
     for hospital_id, hospital in enumerate(federation.hospitals):

@@ -5,13 +5,17 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
 from padsum.errors import ConfigError
+from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity, Trunk
+
+MAX_TRUNK_COUNT = 1024
 
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
+Rate = Annotated[float, Meta(gt=0, le=1e10)]
 HubCount = Annotated[int, Meta(ge=1, le=65535)]
 # The end of a link whose hospital ID selects the link's key server.
 ShardEnd = Literal["lower_id", "higher_id"]
@@ -30,7 +34,7 @@ def list_provisioned_hubs(member_ids: Iterable[int], hub_count: int | None) -> t
 class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The simulated generator of every link."""
 
-    rate_bytes_per_s: Annotated[float, Meta(gt=0, le=1e10)] = 10_000.0
+    rate_bytes_per_s: Rate = 10_000.0
     lifetime_s: Duration = 900.0
     # Above 0, the first rounds need not wait for key. It is 0 because that stock overstates what the links sustain;
     # raise it for a short trial (journal/decisions/key-pools.md).
@@ -44,6 +48,17 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # None: "lower_id". `padsum init` sets "higher_id" with `hub_count`, so that a hospital outside the hubs needs one
     # key server instead of all (journal/decisions/key-server-sharding.md).
     shard_by: ShardEnd | None = None
+    # Capacity groups. The key servers simulate them, and plans respect them with key devices too.
+    site_bytes_per_s: Rate | None = None
+    trunks: Annotated[tuple[Trunk, ...], Meta(max_length=MAX_TRUNK_COUNT)] = field(default=(), name="trunk")
+
+    @property
+    def capacity(self) -> SharedCapacity:
+        return SharedCapacity(self.site_bytes_per_s, self.trunks)
+
+    @property
+    def has_groups(self) -> bool:
+        return self.capacity != INDEPENDENT_LINKS
 
     @property
     def max_key_age_s(self) -> float:
@@ -127,9 +142,10 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     lifetime_s: Duration = 900.0
     max_key_age_s: Annotated[float, Meta(ge=0)] = 600.0
     devices: tuple[KeyDevice, ...] = ()
-    # As in KeySupply. It applies to the devices too.
+    # As in KeySupply. They apply to the devices too.
     hub_count: HubCount | None = None
     shard_by: ShardEnd | None = None
+    capacity: SharedCapacity = INDEPENDENT_LINKS
     # The load against which `padsum doctor` and the status judge the devices. The interval also sizes the first
     # buffers of device key.
     round_interval_s: Annotated[float, Meta(ge=0)] = 180.0

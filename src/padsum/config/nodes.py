@@ -33,6 +33,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
 from padsum.protocol.roster import Member, Roster, SignedRoster, decode_roster_file, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
+from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import convert_read_error, path_exists, read_if_exists
 from padsum.transport.pem import describe_expiry, format_time, read_certificate, read_private_key
@@ -168,6 +169,7 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     etcd: EtcdSettings
     policy: Policy
     rounds: RoundSettings = RoundSettings()
+    key_capacity: SharedCapacity = INDEPENDENT_LINKS
     job: JobSpec | None = None
 
     def __post_init__(self) -> None:

@@ -84,5 +84,6 @@ class BatchApi:
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)
         rates[is_link] = links.get_rates(pools)
-        reply = StockReply(stock_bytes.tobytes(), rates.tobytes(), links.collect_expired(pools, now))
+        group_bytes = links.get_group_stock(hospital_id, message.min_lifetime_s, now)
+        reply = StockReply(stock_bytes.tobytes(), rates.tobytes(), links.collect_expired(pools, now), group_bytes)
         return msgspec.msgpack.encode(reply) + trailer

@@ -8,7 +8,8 @@ from uuid import UUID
 import msgspec
 from aiohttp import web
 
-from padsum.key_server.links import NO_POOL, Indexes
+from padsum.key_server.links import NO_POOL
+from padsum.key_server.pools import Indexes
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
 from padsum.key_server.service import DrawOptions, KeyNotFoundError, KeyService, NotRecipientError
 from padsum.keys.etsi import (
@@ -105,7 +106,7 @@ class StandardApi:
         raise ApiError(400, f"{self._server_name} has no link from hospital-{request[HOSPITAL_ID]} to {sae_id[:64]!r}")
 
     def _get_stock_bytes(self, pools: Indexes, options: DrawOptions) -> int:
-        return int(self._links.get_stock(pools, options.min_lifetime_s, self._links.clock())[0])
+        return int(self._links.get_deliverable_bytes(pools[0], options.min_lifetime_s, self._links.clock()))
 
     def _get_reported_stock_bytes(self, pools: Indexes, options: DrawOptions) -> int:
         return 0 if self._service.drain.is_active else self._get_stock_bytes(pools, options)

@@ -122,7 +122,7 @@ class BatchSource:
         if self._retest_times:
             is_healthy = ~np.isin(peer_ids, list(self._retest_times))
             stock_bytes, rates = stock_bytes * is_healthy, rates * is_healthy
-        return Stock(stock_bytes, rates, message.expired_bytes)
+        return Stock(stock_bytes, rates, message.expired_bytes, group_bytes=message.group_bytes)
 
     def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
         if not self.endpoint.is_reachable:

@@ -28,6 +28,7 @@ from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, KeySer
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
+from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.scheduling.stock import LinkStock
 from padsum.transport.tls import Credentials
 
@@ -192,16 +193,21 @@ class KeyClient:
         self._demand.min_lifetime_s = min_lifetime_s
         self._check_leader_silence(get_monotonic_time())
         groups = self._group_peers(peer_ids)
+        if self._settings.capacity != INDEPENDENT_LINKS:
+            # A hospital that reports no link still reports its capacity groups.
+            groups = {source: groups.get(source, []) for source in self._peer_ids_by_source}
+        group_bytes: dict[str, float] = {}
         results = await _gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
         # Indexed by peer ID.
         size = max(peer_ids, default=0) + 1
         stock_bytes, rates, outgoing_bytes = np.zeros(size), np.zeros(size), np.full(size, np.nan)
         for group, stock in zip(groups.values(), results, strict=True):
             if stock is not None:
-                indexes = np.array(group)
+                indexes = np.array(group, np.intp)
                 stock_bytes[indexes], rates[indexes] = stock.stock_bytes, stock.rates
                 outgoing_bytes[indexes] = np.nan if stock.outgoing_bytes is None else stock.outgoing_bytes
                 self._totals.expired_bytes += stock.expired_bytes
+                group_bytes.update(stock.group_bytes)
         self._push_roster()
         indexes = np.asarray(peer_ids, np.intp)
         failed_ids = [key for source, ids in self._peer_ids_by_source.items() for key in source.list_failed_peers(ids)]
@@ -214,6 +220,7 @@ class KeyClient:
             outgoing_bytes[indexes] if self._buffered_links else None,
             self._totals.unused_bytes - buffered_bytes,
             buffered_bytes,
+            group_bytes,
         )
 
     async def close(self) -> None:

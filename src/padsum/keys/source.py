@@ -20,6 +20,7 @@ class Stock(NamedTuple):
     expired_bytes: int = 0
     # As in LinkStock.
     outgoing_bytes: NDArray[np.float64] | None = None
+    group_bytes: Mapping[str, float] = {}
 
 
 @dataclass

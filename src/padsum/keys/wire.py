@@ -76,6 +76,8 @@ class StockReply(Struct, frozen=True):
     rates: bytes
     # Key that expired on these links since the last stock call that named them.
     expired_bytes: int
+    # By name: the stock of the capacity groups that name the caller. `stock_bytes` ignores them.
+    group_bytes: dict[str, float] = {}
 
 
 class DeliveryHeader(Struct, frozen=True):

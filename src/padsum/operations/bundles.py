@@ -132,6 +132,7 @@ def _build_coordinator_config(
         ),
         policy=federation.get_policy(),
         rounds=federation.rounds,
+        key_capacity=federation.key.capacity,
         job=federation.job,
     )
 
