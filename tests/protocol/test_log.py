@@ -68,7 +68,7 @@ def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
 @pytest.mark.parametrize(
     ("bodies", "message"),
     [
-        ([close_round(1), JOB], "round_id=1 is active"),
+        ([close_round(1), replace(JOB, is_new_job=False)], "round_id=1 is active"),
         ([close_round(1), ROSTER_CHANGE], "round_id=1 is active"),
         ([abandon_round(1), close_round(1)], "last_round_id=1"),
         ([close_round(1), close_round(1)], "already closed"),
@@ -87,7 +87,9 @@ def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
         ([ROSTER_CHANGE, ROSTER_CHANGE], "version=1 is not newer"),
         ([close_round(3), log.LogRecovered(2, is_forced=False)], "round_id_floor=2"),
         ([log.LogRecovered(2, is_forced=False), close_round(2)], "last_round_id=2"),
-        ([log.AggregatesPruned(2, 0)], "checkpoint_index=2"),
+        ([log.AggregatesPruned(2, 0, JOB_ID)], "checkpoint_index=2"),
+        ([JOB], "has already been started"),
+        ([log.JobScheduled(JOB_ID, "stopped", log.JobSchedule())], "from running to stopped"),
     ],
 )
 def test_invalid_transition_is_refused(bodies, message):
@@ -109,8 +111,7 @@ def test_overlapping_rounds_end_in_order_across_blocks_and_terms():
 
 
 def test_rounds_are_ordered_only_within_their_job():
-    state = apply_bodies()
-    state = replace(state, jobs={"b2": log.JobState("running")} | state.jobs)
+    state = apply_bodies(replace(JOB, job_id="b2"))
     pause = log.JobChanged("paused", b"next model", False, JOB_ID)
     state = extend_log(state, close_round(3), close_round(1, "b2"), save_round(3), pause, save_round(1, job_id="b2"))
     versions = {job_id: (job.status, job.version.round_id) for job_id, job in state.jobs.items()}

@@ -133,7 +133,7 @@ async def test_upgrade_charges_and_abandons_a_closed_round_and_stops_the_job():
 
 
 async def test_recovery_after_the_upgrade_of_an_old_log_marks_its_job_as_lost():
-    model, state = build_model(), LogState()
+    model, state = (log := OldLog("running")).model, log.state
     models = mock.AsyncMock(**{"get_history.return_value.model": model})
     for body in (*await end_job(models, [model], active_round_ids=(), closed_round_count=0), LogRecovered(9, True)):
         state = apply_body(state, Entry(state.index + 1, b"", 1, 0, 0.0, body))

@@ -36,6 +36,7 @@ class _LogState(msgspec.Struct):
     included_round_counts: dict[int, int] = {}
     last_listed_round_ids: dict[int, int] = {}
     saved_round_count: int = 0
+    pruned_index: int = 0
 
 
 def upgrade_log_state(data: bytes) -> bytes:
@@ -71,6 +72,9 @@ def upgrade_log_state(data: bytes) -> bytes:
             **{name: value for name, value in fields.items() if name not in _LogState.__struct_fields__},
             "signed_roster": upgrade_envelope(old.signed_roster),
             "jobs": {} if old.version_entry == _NIL else {UNNAMED_JOB_ID: job},
+            "version_entry": old.version_entry,
+            "closed_round_count": old.job_closed_round_count,
+            "pruned_indexes": {UNNAMED_JOB_ID: old.pruned_index} if old.pruned_index else {},
             "reserved_round_id": max(old.reserved_round_id, old.last_round_id),
             "saved_round_count": old.saved_round_count,
         }

@@ -1,7 +1,7 @@
 """The hash-chained round log: its entries and the state that they add up to. `log_transitions` adds them."""
 
 from functools import cached_property
-from typing import Final, Literal, cast
+from typing import Annotated, Final, Literal, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -16,8 +16,28 @@ from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
 
-JobStatus = Literal["running", "paused", "stopped"]
+JobStatus = Literal["queued", "running", "paused", "stopped"]
 ENTRY_FORMAT_VERSION: Final = 2
+# The state keeps this many ended jobs, so that a hospital that was absent still gets their last models.
+MAX_ENDED_JOB_COUNT: Final = 32
+MAX_UNFINISHED_JOB_COUNT: Final = 960
+MAX_INTERVAL_S: Final = 31 * 86_400
+
+
+class JobSchedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The job keys that no operator signs. `interval_s` is 0 for an unpaced job, and None for `rounds.interval_s`."""
+
+    interval_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_INTERVAL_S)] | None = None
+    weight: Annotated[float, msgspec.Meta(ge=0.001, le=1000)] = 1.0
+
+
+class JobSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the log repeats of a job's model. `cohort_ids` is None for the whole roster, as it changes."""
+
+    number: int = 0
+    name: str = ""
+    cohort_ids: tuple[int, ...] | None = None
+    is_finished: bool = False
 
 
 class BaseBody(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -53,6 +73,7 @@ class RoundSaved(BaseBody, frozen=True):
     `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
     `job_round_count` and `job_spent_cost` are the new model's `round_count` and `spent_cost`, and unset up to 0.3.0.
     `lost_key_bytes` is the key of earlier leaders' rounds that have no entry, if hospitals have reported any.
+    With `is_last`, the round finishes its job.
     """
 
     round_id: int
@@ -70,6 +91,7 @@ class RoundSaved(BaseBody, frozen=True):
     lost_key_bytes: int | msgspec.UnsetType = msgspec.UNSET
     job_id: str = UNNAMED_JOB_ID
     spent_costs: dict[Split, Amount] | None = None
+    is_last: bool = False
 
     @property
     def summary(self) -> RoundSummary:
@@ -94,15 +116,26 @@ class RoundAbandoned(BaseBody, frozen=True):
 
 
 class JobChanged(BaseBody, frozen=True):
-    """Starts, pauses, resumes, updates or stops the job. The serialized model is the blob `model_digest`.
+    """Adds, starts, updates or stops a job, with a version whose serialized model is the blob `model_digest`.
 
     That digest is empty if a recovery has left no model of the job. Releases up to 0.4.0 did not record `job_id`.
+    Without `summary` or `schedule`, the job keeps those values.
     """
 
     status: JobStatus
     model_digest: bytes
     is_new_job: bool
     job_id: str = UNNAMED_JOB_ID
+    summary: JobSummary | None = None
+    schedule: JobSchedule | None = None
+
+
+class JobScheduled(BaseBody, frozen=True):
+    """Pauses or resumes a job, or changes its schedule. Its model version stays."""
+
+    job_id: str
+    status: JobStatus
+    schedule: JobSchedule
 
 
 class CostsMigrated(BaseBody, frozen=True):
@@ -138,10 +171,11 @@ class VotersChanged(BaseBody, frozen=True):
 
 
 class AggregatesPruned(BaseBody, frozen=True):
-    """Releases the blobs of all entries before `checkpoint`, from which the later models still follow."""
+    """Releases the blobs of one job's entries before `checkpoint_index`, from which its later models still follow."""
 
     checkpoint_index: int
     checkpoint_round_id: int
+    job_id: str = UNNAMED_JOB_ID
 
 
 class JobArchived(BaseBody, frozen=True):
@@ -153,7 +187,7 @@ class JobArchived(BaseBody, frozen=True):
 
 RoundBody = RoundsReserved | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned | JobArchived
-Body = RoundBody | JobChanged | CostsMigrated | RosterChanged | ReplicationBody
+Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RosterChanged | ReplicationBody
 
 
 _decode_body = msgspec.msgpack.Decoder(Body).decode
@@ -212,9 +246,20 @@ class JobState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     status: JobStatus | None = None
+    # From the last JobSummary and JobSchedule. A finished job keeps its status, and an update can extend it.
+    number: int = 0
+    name: str = ""
+    cohort_ids: tuple[int, ...] | None = None
+    is_finished: bool = False
+    interval_s: float | None = None
+    weight: float = 1.0
+    # The job's intervals count from this time: that of its start, its resumption or the last change of `interval_s`.
+    scheduled_wall_time: float | None = None
     version: ModelVersion = ModelVersion()
     version_entry: Entry | None = None
     checkpoint: ModelVersion = ModelVersion()
+    # The RoundSaved entries since `checkpoint`, except those of releases up to 0.4.0.
+    step_indexes: tuple[int, ...] = ()
     # The RoundClosed entries of the active rounds, oldest first. No further round has an ID up to `last_round_id`.
     closed_entries: tuple[Entry, ...] = ()
     last_round_id: int = 0
@@ -228,6 +273,27 @@ class JobState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     included_round_ids: dict[int, tuple[int, ...]] = {}
     included_round_counts: dict[int, int] = {}
     import_ids: dict[int, tuple[str, ...]] = {}
+
+    @property
+    def is_ended(self) -> bool:
+        return self.status == "stopped" or self.is_finished
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the job counts towards `rounds.max_active_jobs`."""
+        return self.status in ("running", "paused") and not self.is_finished
+
+    @property
+    def is_running(self) -> bool:
+        return self.status == "running" and not self.is_finished
+
+    @property
+    def schedule(self) -> JobSchedule:
+        return JobSchedule(self.interval_s, self.weight)
+
+    def has_member(self, hospital_id: int) -> bool:
+        """Return whether the cohort includes this hospital of the roster."""
+        return self.cohort_ids is None or hospital_id in self.cohort_ids
 
     @property
     def active_round_ids(self) -> tuple[int, ...]:
@@ -255,17 +321,25 @@ _NO_JOB = JobState()
 
 
 class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The result of the entries up to `index`: what all jobs share, and each job's own state by job ID."""
+    """The result of the entries up to `index`: what all jobs share, and each job's own state by job ID.
+
+    `jobs` is in the order of submission. It has every unfinished job, and the ones that have ended last.
+    """
 
     index: int = 0
     head_hash: bytes = b""
     jobs: dict[str, JobState] = {}
+    last_job_number: int = 0
+    # The latest saved round, job change or forced recovery.
+    version_entry: Entry | None = None
     signed_roster: SignedRoster | None = None
     privacy_costs: PrivacyCosts = PrivacyCosts()
     # The leader of `reserved_term` may open the IDs above `round_id_floor`, up to `reserved_round_id`.
     round_id_floor: int = 0
     reserved_round_id: int = 0
     reserved_term: int = 0
+    # Of releases up to 0.4.0, this includes only the last job's rounds.
+    closed_round_count: int = 0
     saved_round_count: int = 0
     abandoned_round_count: int = 0
     update_count: int = 0
@@ -279,13 +353,22 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     first_job_index: int = 0
     # The latest recovery, or change of the first roster. Neither is a model version, but hospitals must store it.
     witness_entry: Entry | None = None
-    # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
-    pruned_index: int = 0
+    # By job ID, the entry before which the job's blobs are deleted. No deleted aggregate follows `pruned_round_id`.
+    pruned_indexes: dict[str, int] = {}
     pruned_round_id: int = 0
 
     @property
+    def version(self) -> ModelVersion:
+        """The highest version that any job has had. A job leaves `jobs` only for a new one, with a higher version."""
+        return max((job.version for job in self.jobs.values()), key=lambda item: item.position, default=ModelVersion())
+
+    @property
+    def pruned_index(self) -> int:
+        return max(self.pruned_indexes.values(), default=0)
+
+    @property
     def job_id(self) -> str:
-        """The latest job. A new job replaces its predecessor, so `jobs` has no other."""
+        """The latest job."""
         return next(reversed(self.jobs), UNNAMED_JOB_ID)
 
     @property

@@ -2,19 +2,22 @@
 
 from typing import cast
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from padsum.legacy.entries import IMPLICIT_RESERVATION_COUNT
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.costs import PrivacyCosts
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import (
+    MAX_ENDED_JOB_COUNT,
     AggregatesPruned,
     Body,
     CostsMigrated,
     Entry,
     JobArchived,
     JobChanged,
+    JobSchedule,
+    JobScheduled,
     JobState,
     LogRecovered,
     LogState,
@@ -53,6 +56,8 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
             return _apply_abandoned_round(state, entry, body)
         case JobChanged():
             return _apply_job_change(state, entry, body)
+        case JobScheduled():
+            return _apply_schedule(state, entry, body)
         case CostsMigrated(costs):
             return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
         case RosterChanged(signed_roster):
@@ -66,39 +71,102 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
             return _apply_recovery(state, entry, body)
         case TermStarted() | VotersChanged() | JobArchived():
             return state
-        case AggregatesPruned(checkpoint_index, checkpoint_round_id):
-            last_index = min((job.checkpoint.entry_index for job in state.jobs.values()), default=0)
-            if not state.pruned_index <= checkpoint_index <= last_index:
-                raise LogError(f"checkpoint_index={checkpoint_index} is outside {state.pruned_index}..{last_index}")
-            return replace(state, pruned_index=checkpoint_index, pruned_round_id=checkpoint_round_id)
+        case AggregatesPruned():
+            return _apply_prune(state, body)
 
 
-def _change_job_costs(costs: PrivacyCosts, body: JobChanged) -> PrivacyCosts:
-    """A finished job can be extended, and so stays open until it is stopped or the next one replaces it."""
-    if not body.job_id:
-        return costs
-    if body.is_new_job:
-        costs = costs.end_jobs(costs.jobs, "closed").add_job(body.job_id)
-    return costs.end_jobs([body.job_id], "closed") if body.status == "stopped" else costs
+def _apply_prune(state: LogState, body: AggregatesPruned) -> LogState:
+    first_index = state.pruned_indexes.get(body.job_id, 0)
+    last_index = state.jobs[body.job_id].checkpoint.entry_index if body.job_id in state.jobs else state.index
+    if not first_index <= body.checkpoint_index <= last_index:
+        raise LogError(f"checkpoint_index={body.checkpoint_index} is outside {first_index}..{last_index}")
+    return replace(
+        state,
+        pruned_indexes=state.pruned_indexes | {body.job_id: body.checkpoint_index},
+        pruned_round_id=max(state.pruned_round_id, body.checkpoint_round_id),
+    )
 
 
 def _apply_job_change(state: LogState, entry: Entry, body: JobChanged) -> LogState:
-    """A new job continues the version numbers and the participation record of the job that it replaces."""
-    job_id = body.job_id if body.is_new_job else body.job_id or state.job_id
-    # The first change after an upgrade names the job.
-    previous_id = state.job_id if body.is_new_job or state.job_id == UNNAMED_JOB_ID else job_id
-    job = _require_job(state, previous_id)
-    _require_no_round(job, body)
-    if body.is_new_job:
-        job = replace(job, closed_round_count=0, import_ids={})
-    version = ModelVersion(job.version.round_id, entry.index, body.model_digest)
-    changed_job = replace(job, status=body.status, version=version, version_entry=entry, checkpoint=version)
+    if body.is_new_job or not state.jobs:
+        state = _add_job(state, entry, body)
+    elif body.job_id and UNNAMED_JOB_ID in state.jobs:
+        # The first change after an upgrade names the only job.
+        state = replace(state, jobs={body.job_id: state.jobs[UNNAMED_JOB_ID]})
+    previous = _require_job(state, body.job_id)
+    _require_no_round(previous, body)
+    version = ModelVersion(previous.version.round_id, entry.index, body.model_digest)
+    job = replace(
+        previous,
+        status=body.status,
+        version=version,
+        version_entry=entry,
+        checkpoint=version,
+        step_indexes=(),
+        **(asdict(body.summary) if body.summary else {}),
+    )
+    return replace(
+        _put_job(state, body.job_id, _set_schedule(previous, job, body.schedule or job.schedule, entry)),
+        last_job_number=max(state.last_job_number, job.number),
+        version_entry=entry,
+        privacy_costs=_change_job_costs(state, body),
+    )
+
+
+def _add_job(state: LogState, entry: Entry, body: JobChanged) -> LogState:
+    """The job's first version follows those of all others, which a hospital of an earlier release has as one series."""
+    if all(job.status is None for job in state.jobs.values()):
+        state = replace(state, first_job_index=entry.index)
+    unnamed_job = state.get_job(UNNAMED_JOB_ID)
+    _require_no_round(unnamed_job, body)
+    if body.job_id == UNNAMED_JOB_ID:
+        # In releases up to 0.4.0, a job replaces its predecessor and continues its participation record.
+        job = replace(unnamed_job, closed_round_count=0, import_ids={})
+        return replace(state, jobs={UNNAMED_JOB_ID: job}, closed_round_count=0)
+    if not body.is_new_job:
+        raise LogError(f"job_id={body.job_id} is not one of {list(state.jobs)}")
+    if body.job_id in state.jobs or body.job_id in state.privacy_costs.jobs:
+        raise LogError(f"job_id={body.job_id} has already been started")
+    round_id = state.version.round_id
+    ended_ids = sorted(
+        (job_id for job_id, job in state.jobs.items() if job.is_ended),
+        key=lambda job_id: state.jobs[job_id].checkpoint.entry_index,
+    )
+    evicted_ids = {UNNAMED_JOB_ID, *ended_ids[:-MAX_ENDED_JOB_COUNT]}
+    jobs = {job_id: job for job_id, job in state.jobs.items() if job_id not in evicted_ids}
     return replace(
         state,
-        jobs={key: item for key, item in state.jobs.items() if key != previous_id} | {job_id: changed_job},
-        first_job_index=entry.index if job.status is None else state.first_job_index,
-        privacy_costs=_change_job_costs(state.privacy_costs, body),
+        jobs=jobs | {body.job_id: JobState(version=ModelVersion(round_id), last_round_id=state.last_round_id)},
+        privacy_costs=state.privacy_costs.end_jobs(evicted_ids, "closed"),
     )
+
+
+def _change_job_costs(state: LogState, body: JobChanged) -> PrivacyCosts:
+    """A finished job can be extended, and so stays open until another one starts and may need its unspent budget."""
+    costs = state.privacy_costs
+    if not body.job_id or body.status == "queued":
+        return costs
+    if state.jobs[body.job_id].status in (None, "queued"):
+        if body.status != "stopped":
+            active_ids = {job_id for job_id, job in state.jobs.items() if job.is_active}
+            costs = costs.end_jobs(costs.jobs.keys() - active_ids, "closed")
+        costs = costs.add_job(body.job_id)
+    return costs.end_jobs([body.job_id], "closed") if body.status == "stopped" else costs
+
+
+def _apply_schedule(state: LogState, entry: Entry, body: JobScheduled) -> LogState:
+    previous = _require_job(state, body.job_id)
+    if body.status != previous.status and {body.status, previous.status} != {"running", "paused"}:
+        raise LogError(f"JobScheduled cannot change job_id={body.job_id} from {previous.status} to {body.status}")
+    job = _set_schedule(previous, replace(previous, status=body.status), body.schedule, entry)
+    return replace(_put_job(state, body.job_id, job), version_entry=entry)
+
+
+def _set_schedule(previous: JobState, job: JobState, schedule: JobSchedule, entry: Entry) -> JobState:
+    """Return `job`, the successor of `previous`, with `schedule`. Releases up to 0.4.0 had no schedules."""
+    if entry.format_version and job.is_running and (not previous.is_running or schedule.interval_s != job.interval_s):
+        job = replace(job, scheduled_wall_time=entry.wall_time)
+    return replace(job, interval_s=schedule.interval_s, weight=schedule.weight)
 
 
 def _require_job(state: LogState, job_id: str) -> JobState:
@@ -133,7 +201,7 @@ def _apply_reservation(state: LogState, entry: Entry, body: RoundsReserved) -> L
 def _use_round_id(state: LogState, entry: Entry, body: RoundClosed | RoundAbandoned) -> LogState:
     """Apply the first entry of a round. An earlier release has checked its IDs by its own rule."""
     job, round_id = _require_job(state, body.job_id), body.round_id
-    if any(round_id in other.active_round_ids for other in state.jobs.values()):
+    if any(round_id in other.active_round_ids for other in state.jobs.values() if other.closed_entries):
         raise LogError(f"round_id={round_id} is already closed")
     if not entry.format_version:
         state = replace(state, reserved_round_id=max(state.reserved_round_id, round_id + IMPLICIT_RESERVATION_COUNT))
@@ -168,7 +236,7 @@ def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> Log
         closed_round_count=job.closed_round_count + 1,
         import_ids=job.import_ids | import_ids if import_ids else job.import_ids,
     )
-    return _put_job(state, body.job_id, job)
+    return replace(_put_job(state, body.job_id, job), closed_round_count=state.closed_round_count + 1)
 
 
 def _apply_abandoned_round(state: LogState, entry: Entry, body: RoundAbandoned) -> LogState:
@@ -199,6 +267,8 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
         version=version,
         version_entry=entry,
         checkpoint=version if body.has_checkpoint else job.checkpoint,
+        step_indexes=() if body.has_checkpoint or not entry.format_version else (*job.step_indexes, entry.index),
+        is_finished=body.is_last,
         saved_round_count=saved_count,
         saved_wall_time=entry.wall_time,
         included_round_ids=job.included_round_ids | included_ids,
@@ -206,6 +276,7 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
     )
     return replace(
         _put_job(state, body.job_id, job),
+        version_entry=entry,
         saved_round_count=state.saved_round_count + 1,
         update_count=state.update_count + len(body.participant_ids),
         used_key_bytes=state.used_key_bytes + body.used_key_bytes,
@@ -232,6 +303,7 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
     return replace(
         state,
         jobs=jobs,
+        version_entry=entry,
         abandoned_round_count=state.abandoned_round_count + len(state.closed_entries),
         forced_recovery_term=entry.term,
         forced_recovery_time=max(state.forced_recovery_time, entry.wall_time),

@@ -185,6 +185,7 @@ class Decoder:
             drawn_key_bytes=self._plan.count_key_bytes(self._scheme),
             job_round_count=next_model.round_count,
             job_spent_cost=float(next_model.spent_cost),
+            is_last=next_model.is_finished,
         )
         return Commit(body, (decoded.aggregate, next_model.serialize()) if has_checkpoint else (decoded.aggregate,))
 
