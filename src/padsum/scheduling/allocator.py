@@ -70,6 +70,8 @@ class KeyAllocator:
     def set_job(self, job_id: str, scheduler: Scheduler, weight: float) -> None:
         """Add a running job, or adopt a change of its weight or of its scheduler's interval."""
         job, is_paced = self._jobs.get(job_id), scheduler.settings.interval_s > 0
+        if job is not None and job.scheduler is not scheduler:
+            job.scheduler.release_demand()
         if job is None or job.scheduler is not scheduler or job.is_paced != is_paced:
             # Jobs with rare, large rounds are far behind or ahead of the others.
             virtual_time = median_low([item.virtual_time for item in self._recent_jobs[is_paced]] or [0.0])
@@ -78,7 +80,8 @@ class KeyAllocator:
         job.weight, self._shares_due_at = weight, -math.inf
 
     def remove_job(self, job_id: str) -> None:
-        self._jobs.pop(job_id, None)
+        if (job := self._jobs.pop(job_id, None)) is not None:
+            job.scheduler.release_demand()
         self._shares_due_at = -math.inf
 
     def sort_jobs(self, job_ids: Iterable[str], now: float) -> list[str]:

@@ -48,11 +48,11 @@ class CapacityGroup(msgspec.Struct, frozen=True):
         return f"{self.name} (to {format_ids('hospital', sorted(smaller_side))})"
 
 
-class SharedCapacity(msgspec.Struct, frozen=True):
+class SharedCapacity(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What the federation file declares. `site_bytes_per_s` also applies to hospitals that join later."""
 
     site_bytes_per_s: float | None = None
-    trunks: tuple[Trunk, ...] = ()
+    trunks: tuple[Trunk, ...] = msgspec.field(name="trunk", default=())
 
     def __post_init__(self) -> None:
         if self.site_bytes_per_s is not None:

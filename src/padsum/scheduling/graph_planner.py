@@ -12,7 +12,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.network import Floats, Indexes, Mask, Network
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Coverage, Proposal, add_reserve
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Coverage, LinkDemand, Proposal, add_reserve
 from padsum.scheduling.readiness import SIZE_EXPONENT
 from padsum.scheduling.settings import RoundSettings
 
@@ -39,6 +39,24 @@ class GraphPlanner:
     def propose_round(
         self, network: Network, sizer: PadSizer, min_period_s: float, coverage: Coverage, spare_period_s: float = 0.0
     ) -> Proposal:
+        """The capacity groups only delay the round that the links allow."""
+        proposal = self._propose_on_links(network, sizer)
+        group_bytes = np.zeros_like(network.group_rates)
+        if len(group_bytes) and (layout := proposal.layout or proposal.awaited_layout):
+            group_bytes = network.group_index.sum_by_group(network.count_sent_pads(layout)) * proposal.link_bytes
+            period_s = max(proposal.period_s, float((group_bytes / network.group_rates).max()))
+            if period_s > network.group_lifetime_s:
+                return Proposal(None, math.inf, proposal.link_bytes)
+            proposal = replace(proposal, period_s=period_s)
+            if (group_bytes > network.group_stock_bytes).any():
+                proposal = replace(proposal, layout=None, awaited_layout=layout)
+        member_ids = tuple(network.hospital_ids.tolist())
+        group_demands = network.group_index.map_to_names(group_bytes)
+        return replace(
+            proposal, link_demand=LinkDemand(frozenset(member_ids), member_ids, proposal.link_bytes, group_demands)
+        )
+
+    def _propose_on_links(self, network: Network, sizer: PadSizer) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))

@@ -9,7 +9,7 @@ import numpy as np
 from padsum.masking.field import MAX_PRIME
 from padsum.masking.spanning import SpanningRule
 from padsum.scheduling.failures import MARGIN_DEVIATIONS, MIN_FAILURE_RATE
-from padsum.scheduling.network import Floats, Indexes, Mask
+from padsum.scheduling.network import Floats, GroupIndex, Indexes, Mask
 
 # The slack of this many senders is lost when they are divided into groups.
 WASTED_SENDER_COUNT = 0.5
@@ -67,6 +67,35 @@ class Packing:
     contributors: Indexes
     holders: Indexes
     is_skipped: Mask  # contributors x holders
+
+    def count_pads(self, shape: tuple[int, ...]) -> Floats:
+        """Return the pads from each hospital to each hub."""
+        pad_counts = np.zeros(shape)
+        pad_counts[np.ix_(self.contributors, self.holders)] = ~self.is_skipped
+        np.fill_diagonal(pad_counts, 0)
+        return pad_counts
+
+
+def pack_within_groups(
+    demand: Demand, pad_counts: Floats, link_priorities: Floats, groups: GroupIndex, group_pad_counts: Floats
+) -> Packing | None:
+    """Return the result of `pack_round`, without the senders for which the capacity groups lack pads."""
+    while (packing := pack_round(demand, pad_counts, link_priorities)) is not None and len(group_pad_counts):
+        sent_counts = packing.count_pads(pad_counts.shape)
+        is_contributor: Mask = np.isin(np.arange(len(sent_counts)), packing.contributors)
+        while (excesses := groups.sum_by_group(sent_counts) - group_pad_counts).max() > 0:
+            is_worst = np.arange(len(excesses)) == excesses.argmax()
+            drawn_counts = (sent_counts * groups.combine_by_link(np.add, 1.0 * is_worst, 0.0)).sum(axis=1)
+            senders = np.flatnonzero(drawn_counts)
+            senders = senders[np.lexsort((-drawn_counts[senders], demand.weights[senders] / drawn_counts[senders]))]
+            removed = senders[: np.searchsorted(np.cumsum(drawn_counts[senders]), excesses.max()) + 1]
+            sent_counts[removed] = is_contributor[removed] = False
+            if not demand.is_met_by(is_contributor):
+                return None
+        if np.count_nonzero(is_contributor) == len(packing.contributors):
+            break
+        demand = replace(demand, is_ready=is_contributor)
+    return packing
 
 
 def pack_round(demand: Demand, pad_counts: Floats, link_priorities: Floats, attempt_count: int = 3) -> Packing | None:

@@ -1,6 +1,6 @@
 """The interface between the scheduler and the planner of each masking scheme."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Protocol
@@ -33,6 +33,17 @@ class Coverage(Enum):
 
 
 @dataclass(frozen=True)
+class LinkDemand:
+    """A job's next round may take a pad from each of `sender_ids` to each of `holder_ids`."""
+
+    sender_ids: frozenset[int]
+    holder_ids: tuple[int, ...]
+    pad_bytes: int
+    # What it takes from the capacity groups, by name.
+    group_bytes: Mapping[str, float]
+
+
+@dataclass(frozen=True)
 class Proposal:
     """A planner's answer: a `layout` whose key is in stock, or None and the round to wait for.
 
@@ -48,6 +59,7 @@ class Proposal:
     rotation_length: float = 1.0
     preferred_pad_bytes: int = 0
     awaited_layout: Layout | None = None
+    link_demand: LinkDemand | None = None
 
 
 class Planner(Protocol):

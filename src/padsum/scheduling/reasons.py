@@ -12,7 +12,7 @@ from padsum.scheduling.availability import HospitalState, get_ids
 from padsum.scheduling.decisions import ExcludedHospital, Link, Wait, WaitCause
 from padsum.scheduling.failures import FailureHistory
 from padsum.scheduling.forecast import select_connected_hubs
-from padsum.scheduling.network import STOCK_HORIZON_S, Mask, Network
+from padsum.scheduling.network import LIMITING_UTILIZATION, STOCK_HORIZON_S, Mask, Network
 from padsum.scheduling.planner import Proposal
 from padsum.scheduling.readiness import Delay, States
 from padsum.scheduling.settings import RoundSettings
@@ -87,7 +87,19 @@ def explain_missing_key(network: Network, proposal: Proposal, settings: RoundSet
         reason += f", and {dead_count} of them generate no key or are quarantined"
     if math.isinf(proposal.period_s) and network.hub_count < len(network.hospital_ids):
         reason += f"; only {network.hub_count} hubs report links (key.hub_count)"
-    if names:
+    group_bytes = network.group_index.list_values(proposal.link_demand.group_bytes if proposal.link_demand else {})
+    group_periods_s = group_bytes / network.group_rates
+    if group_bytes.any() and (not len(rows) or group_periods_s.max() >= LIMITING_UTILIZATION * proposal.period_s):
+        group = network.group_index.groups[int(group_periods_s.argmax())]
+        links, reason = (
+            (),
+            (
+                f"{'key shortage' if is_shortage else 'waiting for key'}: a round takes "
+                f"{format_bytes(group_bytes[group_periods_s.argmax()])} from {group.description}, which generates "
+                f"{format_bytes(group.bytes_per_s)}/s"
+            ),
+        )
+    elif names:
         reason += f"; slowest: {format_names(names, len(rows))}"
     low_supply_ids = network.get_ids(2 * (network.supply > 0).sum(axis=1) < network.hub_count - 1)
     if low_supply_ids:

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import Link, LinkStatus
 from padsum.scheduling.group_stock import GroupTable
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
+from padsum.scheduling.prices import USAGE_DECAY_FACTOR
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
 DRAW_DELAY_S = 1.0
@@ -91,6 +92,7 @@ class _ReportedLinks:
         self.rates = np.zeros(len(peer_ids))
         self.decay_rates = np.zeros(len(peer_ids))
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
+        self.usages_s = np.zeros(len(peer_ids))
         # Whether `pool_bytes` is a measurement without debits, from which growth and decay can be derived.
         self._is_measured = False
         self._saturation_s = SATURATION_S
@@ -104,10 +106,11 @@ class _ReportedLinks:
 
     def subtract_debits(self, debits: Floats) -> None:
         self.pool_bytes = np.maximum(self.pool_bytes - self._assign_debits(debits), 0)
+        self.usages_s += np.divide(debits[0] + debits[1], self.rates, out=0 * self.rates, where=self.rates > 0)
         self._is_measured = False
 
     def record_report(
-        self, values: Floats, is_split: Mask, debits: list[Floats], required_bytes: int, now: float
+        self, values: Floats, is_split: Mask, debits: list[Floats], required_bytes: Floats, now: float
     ) -> None:
         """`values` has the rows of `pool_bytes`, then the rates.
 
@@ -138,7 +141,7 @@ class _ReportedLinks:
         if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
             self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
 
-    def _measure_growth(self, stock_bytes: Floats, rates: Floats, required_bytes: int, now: float) -> None:
+    def _measure_growth(self, stock_bytes: Floats, rates: Floats, required_bytes: Floats, now: float) -> None:
         """A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there."""
         elapsed_s = now - self._baseline_at
         has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
@@ -156,7 +159,7 @@ class StockTable:
     """
 
     def __init__(self, capacity: SharedCapacity = INDEPENDENT_LINKS) -> None:
-        self._groups = GroupTable(capacity)
+        self.groups = GroupTable(capacity)
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._reported_at: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
@@ -190,7 +193,7 @@ class StockTable:
         if not undrawn_ids <= self._reservations.keys():
             return  # The sample may precede a round that ended long ago.
         self._reported_at[hospital_id], self.max_report_age_s = now, max_age_s
-        self._groups.set_draw_limit(hospital_id, stock.draw_limit_bytes_per_s)
+        self.groups.set_draw_limit(hospital_id, stock.draw_limit_bytes_per_s)
         if stock.group_bytes:
             # A hospital does not learn when a round without it has drawn from a trunk.
             group_debits = [
@@ -198,7 +201,7 @@ class StockTable:
                 for key, item in self._reservations.items()
                 if key in undrawn_ids or hospital_id not in item.member_ids
             ]
-            self._groups.record_report(stock.group_bytes, group_debits)
+            self.groups.record_report(stock.group_bytes, group_debits)
         peers = np.asarray(peer_ids, dtype=np.intp)
         if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
@@ -213,7 +216,9 @@ class StockTable:
         if links is None or not np.array_equal(links.peer_ids, peers):
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
         debits = [self._reservations[key].get_debits(hospital_id, peers, is_split) for key in sorted(undrawn_ids)]
-        links.record_report(values, is_split, debits, required_bytes, now)
+        # A link in a group also stops growing while other links take the group's key, or while no round needs it.
+        is_grouped = self.groups.select_grouped(hospital_id, peers)
+        links.record_report(values, is_split, debits, np.where(is_grouped, 0.0, required_bytes), now)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
         """Count the links as failed until the hospital's next report."""
@@ -232,9 +237,11 @@ class StockTable:
         has_pad[(sender_ids > recipient_ids).astype(np.intp), lower_ids, higher_ids] = True
         max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + MAX_OVERHEAD_FRACTION * required_pad_bytes
         split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
-        group_bytes = self._groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
+        group_bytes = self.groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
         reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
         self._reservations[round_id] = reservation
+        for reported in self._links_by_reporter.values():
+            reported.usages_s *= USAGE_DECAY_FACTOR
         for hospital_id in layout.member_ids:
             if links := self._links_by_reporter.get(hospital_id):
                 links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
@@ -254,6 +261,7 @@ class StockTable:
             self._links_by_reporter.pop(hospital_id, None)
             self._failed_peer_ids.pop(hospital_id, None)
             self._undrawn_round_ids.pop(hospital_id, None)
+            self.groups.set_draw_limit(hospital_id, None)
 
     def select_reporting(self, hospital_ids: Collection[int], now: float, since: float = -math.inf) -> list[int]:
         """Return, sorted, the hospitals whose report is fresh and arrived at `since` or later.
@@ -263,41 +271,49 @@ class StockTable:
         ordered_ids, oldest_at = sorted(hospital_ids), max(now - self.max_report_age_s, since)
         return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
+    def count_hubs(self, hospital_ids: list[int]) -> int:
+        """Return how many of the sorted `hospital_ids` are hubs. The last one reports no link, even as a hub."""
+        hub_count = max((row for row, i in enumerate(hospital_ids) if i in self._links_by_reporter), default=-1) + 1
+        return hub_count + (hub_count == len(hospital_ids) - 1)
+
     def build_network(
-        self, hospital_ids: list[int], ready_ids: Collection[int], blocked_links: Collection[Link], now: float
+        self,
+        hospital_ids: list[int],
+        ready_ids: Collection[int],
+        blocked_links: Collection[Link],
+        now: float,
+        job: Hashable = None,
     ) -> Network:
-        """Return the links between the sorted `hospital_ids`."""
-        count = len(hospital_ids)
+        """Return the links between the sorted `hospital_ids`, as the planner of `job` sees them."""
+        count, hub_count = len(hospital_ids), self.count_hubs(hospital_ids)
         reports = {row: links for row, i in enumerate(hospital_ids) if (links := self._links_by_reporter.get(i))}
-        hub_count = max(reports, default=-1) + 1
-        hub_count += hub_count == count - 1
         # Links to other hospitals go to an extra column, which is then dropped.
         positions = np.full(max(hospital_ids, default=0) + 2, count)
         positions[hospital_ids] = np.arange(count)
-        # Stock, rate, capacity, whether the link is reported, whether it is split, and then its imbalance.
+        # Stock, rate, capacity, whether the link is reported, its usage, whether it is split, and then its imbalance.
         has_split_link = any(links.is_split.any() for links in reports.values())
-        values = np.zeros((6 if has_split_link else 4, hub_count, count + 1))
+        values = np.zeros((7 if has_split_link else 5, hub_count, count + 1))
         for row, links in reports.items():
             loss = links.decay_rates * (min(now - links.reported_at, self.max_report_age_s) + DRAW_DELAY_S)
             pools = np.maximum(links.pool_bytes - loss, 0)
             columns = positions.take(links.peer_ids, mode="clip")
             values[:3, row, columns] = pools[0] + pools[1], links.rates, links.capacity_bytes
-            values[3, row, columns] = 1
+            values[3, row, columns], values[4, row, columns] = 1, links.usages_s
             if has_split_link:
-                values[4:, row, columns] = links.is_split, (pools[1] - pools[0]) * links.is_split
+                values[5:, row, columns] = links.is_split, (pools[1] - pools[0]) * links.is_split
         ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
         rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
         rows, columns = rows[rows < hub_count], columns[rows < hub_count]
-        values[:3, rows, columns] = values[4:, rows, columns] = 0
+        values[:3, rows, columns] = values[5:, rows, columns] = 0
         matrices = values[:, :, :count].transpose(0, 2, 1).copy()
-        values[5:] *= -1
+        values[6:] *= -1
         matrices[:, :hub_count] += values[:, :, :hub_count]
         is_ready = np.isin(hospital_ids, list(ready_ids))
         network = Network(
             np.array(hospital_ids, np.intp), is_ready, matrices[0], matrices[1], matrices[2], matrices[3] > 0
         )
-        network = self._groups.add_groups(network)
-        return replace(network, is_split=matrices[4] > 0, imbalance_bytes=matrices[5]) if has_split_link else network
+        network = self.groups.add_groups(replace(network, usages_s=matrices[4]), job)
+        return replace(network, is_split=matrices[5] > 0, imbalance_bytes=matrices[6]) if has_split_link else network
 
     def export_state(self) -> bytes:
         """Return what a successor cannot learn from the first reports: the links of hospitals that have a full one."""
