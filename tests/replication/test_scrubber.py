@@ -100,7 +100,7 @@ async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_dama
     await cluster.wait_until_healthy()
     await cluster.stop()
     lost_entry, cluster.saved_entries[1:] = cluster.saved_entries[-1], []
-    invert_bytes(sorted((cluster.get_directory(0) / "log").iterdir())[2], 2000, 16)
+    invert_bytes(sorted((cluster.get_directory(0) / "log").iterdir())[2], -2000, 16)
     for restore_disk in restore_disks:
         restore_disk()
     cluster.start(1, 2)
