@@ -22,7 +22,7 @@ from padsum.learning.model import create_model
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobState, LogState
-from padsum.protocol.messages import BudgetReport, Hello, Status, StockReport
+from padsum.protocol.messages import BudgetReport, Hello, SiteStatus, Status, StockReport, Subscribe
 from padsum.replication.messages import ReplicaStatus, ReplicationStatus
 
 REPEAT_COUNT = 5
@@ -41,13 +41,15 @@ def time_operation(description, operation):
 def create_leader(config, hospital_count, hub_count):
     model, now, generator = create_model(JobSpec()), get_monotonic_time() + 3600, np.random.default_rng(0)
     state = LogState(signed_roster=config.signed_roster, jobs={model.job_id: JobState("running")})
-    leader = Leader(1, state, ModelHistory(model), {}, config.policy, config.rounds, now)
+    leader = Leader(1, state, {model.job_id: ModelHistory(model)}, {}, config.policy, config.rounds, now)
+    leader.is_scheduling_paused = True
     for hospital_id in range(hospital_count):
-        leader.handle_hello(hospital_id, Hello(1, bytes(16), True, 1, model.digest), now)
-        status = Status(0, model.task.task_id, True, budget=BudgetReport(generator.uniform(1, 9)))
+        leader.handle_hello(hospital_id, Hello(1, bytes(16), True, 1, (Subscribe(model.job_id, 1, model.digest),)), now)
+        leader.poll(now)
+        status = SiteStatus(budget=BudgetReport(generator.uniform(1, 9)))
         rates = generator.uniform(5e3, 15e3, (hospital_count - 1 - hospital_id) * (hospital_id < hub_count))
         report = StockReport((), 1, *(values.astype("<f4").tobytes() for values in (100 * rates, rates)))
-        for message in (status, report):
+        for message in (status, Status(model.job_id, 0, model.task.task_id, True), report):
             leader.handle_message(hospital_id, message, now)
     time_operation(
         "plan a round, for comparison",

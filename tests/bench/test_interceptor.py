@@ -102,7 +102,7 @@ async def test_dropout_is_exact_and_final_for_its_round(phase, first_withheld_na
     assert hospital.run_steps(build_round(7)) == (expected_names, first_withheld_name)
     assert hospital.run_steps(build_round(7))[0] == []
     assert [(dropout.round_id, dropout.phase) for dropout in hospital.dropouts] == [(7, phase)]
-    assert hospital.interceptor.filter_incoming(messages.encode_message(round_messages.Abandon(7)))
+    assert hospital.interceptor.filter_incoming(messages.encode_message(round_messages.Abandon(7, "0")))
 
 
 async def test_restarted_hospital_stays_out_of_its_dropped_round_only():
@@ -135,7 +135,7 @@ async def test_disconnect_resets_and_refuses_connections():
 async def test_readiness_is_reported_once():
     hospital = Hospital()
     for is_ready, expected_count in ((False, 0), (True, 1), (True, 1)):
-        assert hospital.interceptor.filter_outgoing(messages.encode_message(messages.Status(0, b"", is_ready)))
+        assert hospital.interceptor.filter_outgoing(messages.encode_message(messages.Status("0", 0, b"", is_ready)))
         assert hospital.ready_count == expected_count
 
 

@@ -176,8 +176,8 @@ def test_malformed_and_oversized_messages_get_errors_and_harm_no_round(cluster):
             return reply.reason
 
         assert "malformed message" in await get_refusal(b"\xc1 not MessagePack")
-        assert "malformed message" in await get_refusal(messages.encode_message(round_messages.Abandon(1)))
-        second_copy = messages.Hello(status.replication.term, bytes(16), True, 1, b"")
+        assert "malformed message" in await get_refusal(messages.encode_message(round_messages.Abandon(1, "0")))
+        second_copy = messages.Hello(status.replication.term, bytes(16), True, 1)
         assert "another copy of hospital_id=0" in await get_refusal(messages.encode_message(second_copy))
         # A record of kind 1 announces a large frame.
         connection._transport.write(HEADER.pack(PROTOCOL_VERSION, 2**24 + 4) + (2**31).to_bytes(4, "big"))

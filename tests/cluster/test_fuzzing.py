@@ -72,15 +72,18 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
-        match blobs.attach_blob(message, is_accepted=False):
+        match blobs.attach_blob(message, is_subscribed=False):
             case messages.BlobPart():
                 blobs.add_part(message)
                 continue
             case messages.Beacon(int(term)) if not task_id:
-                connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1, b"")))
-            case messages.ModelSnapshot(data):
+                connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1)))
+            case messages.JobOffer(job_id):
+                fuzzer.hints["job_id"] = job_id
+                connection.send(messages.encode_message(messages.Subscribe(job_id)))
+            case messages.ModelSnapshot(job_id, data):
                 task_id = load_model(data).task.task_id
-            case messages.SessionAccepted():
+            case messages.JobAccepted():
                 fuzzer.hints["ended_round_id"] = message.ended_round_id
             case messages.Publish(entry):
                 fuzzer.hints["ended_round_id"] = entry.body.round_id
@@ -96,7 +99,7 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
             if round_id >= fuzzer.hints.get("round_id", round_id + 1):
                 return
             connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
-            connection.send(messages.encode_message(messages.Status(round_id, task_id, True)))
+            connection.send(messages.encode_message(messages.Status(job_id, round_id, task_id, True)))
             connection.send(messages.encode_message(messages.StockReport((round_id,), 1, stock, stock)))
 
 

@@ -387,7 +387,7 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
     await wait_until_async(lambda: VICTIM_ID in coordinator.statuses)
     [refusal] = read_refusals(sites, VICTIM_ID)[refusal_count:]
     assert f"model version round_id={old_version.round_id} does not follow" in refusal.reason
-    assert coordinator.hellos[VICTIM_ID].model_digest == coordinator.model.digest
+    assert coordinator.subscriptions[VICTIM_ID][old_model.job_id].model_digest == coordinator.model.digest
 
 
 @both_schemes

@@ -14,7 +14,7 @@ from padsum.datapath.blobs import PART_BYTES, BlobReceiver
 from padsum.datapath.dispatcher import AggregatorLink, Dispatcher
 from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.log import RoundSaved
+from padsum.protocol.log import RosterChanged, RoundSaved, create_entry
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import BlobPart, Hello, ModelSnapshot, decode_coordinator_message, encode_message
 from padsum.protocol.roster import sign_roster
@@ -28,7 +28,7 @@ from tests.support.fuzzing import Fuzzer
 from tests.transport.test_framing import pop_bytes
 
 MODEL = random.Random(1).randbytes(5 * PART_BYTES + 17)
-SNAPSHOT = ModelSnapshot(memoryview(MODEL), compute_digest(MODEL))
+SNAPSHOT = ModelSnapshot("0", memoryview(MODEL), compute_digest(MODEL))
 
 
 class Relay:
@@ -55,8 +55,9 @@ class Relay:
         frames = []
         channel = Mock(send=lambda frame, *_: frames.append(frame), send_part=lambda frame, *_: frames.append(frame))
         connection = self.aggregator.add_connection(hospital_id, channel, None, key_digest)
-        hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, b"", session_number, **fields)
+        hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, (), session_number, **fields)
         self.aggregator.handle_frame(connection, encode_message(hello))
+        self.leader.poll(0.0)
         frames.clear()
         return frames
 
@@ -76,7 +77,7 @@ def receive_frames(receiver, frames):
         if isinstance(message, BlobPart):
             receiver.add_part(message)
         else:
-            return receiver.attach_blob(message, is_accepted=False)
+            return receiver.attach_blob(message, is_subscribed=False)
     return None
 
 
@@ -91,7 +92,8 @@ def test_leader_refuses_a_revoked_key_that_an_aggregator_with_an_older_roster_re
     assert leader.sessions.get_session(0)
     roster = replace(leader.sessions.roster, version=2, revoked_keys=(key_digest,))
 
-    leader.handle_change(replace(leader.state, signed_roster=sign_roster(roster, AUTHORITY)), None, 0.0)
+    body = RosterChanged(sign_roster(roster, AUTHORITY))
+    leader.handle_change(create_entry(leader.state, body, leader.term, 0, 0.0, AUTHORITY), None, 0.0)
 
     relay.dispatcher.poll(0.0)
     assert not leader.sessions.get_session(0)

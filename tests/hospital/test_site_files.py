@@ -2,7 +2,6 @@ import dataclasses
 import shutil
 from unittest import mock
 
-import msgspec
 import pytest
 
 from padsum.config.nodes import load_hospital_config
@@ -21,7 +20,7 @@ from padsum.operations.doctor import check_bundle
 from padsum.operations.limits import accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Beacon, SessionAccepted
+from padsum.protocol.messages import Beacon, JobAccepted
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
@@ -147,8 +146,8 @@ def send_updates(site, *round_ids):
         site.record_message(0, Upload(round_id, None, b""), b"frame")
 
 
-def build_acceptance(included_round_id):
-    return SessionAccepted(ModelVersion(), None, None, True, 0, 0, included_round_id, 1.0, 1.0)
+def build_acceptance(*included_round_ids):
+    return JobAccepted("0", 1, ModelVersion(), None, "running", included_round_ids=included_round_ids)
 
 
 def list_saved_ids(config):
@@ -172,7 +171,7 @@ def test_saved_round_is_recorded_once_the_disk_has_room(config):
 def test_every_round_that_was_saved_while_the_site_was_down_is_recorded(config):
     send_updates(Site(config), 2, 3, 4)
     # Round 1 was sent from a disk that has been replaced, and round 3 was saved without this site.
-    acceptance = msgspec.structs.replace(build_acceptance(4), earlier_included_round_ids=(1, 2))
+    acceptance = build_acceptance(1, 2, 4)
     Site(config).record_inclusion(0, acceptance)
     assert list_saved_ids(config) == [2, 4]
 

@@ -28,7 +28,7 @@ from padsum.operations.site import (
 )
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import SessionAccepted
+from padsum.protocol.messages import JobAccepted
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
 from tests.support.learning import advance_model, build_job
@@ -39,7 +39,7 @@ from tests.support.waiting import wait_until_async
 
 SIGNER = create_operator_signer()
 ROSTER = Roster("test", 1, (), (), 0)
-ACCEPTANCE = SessionAccepted(ModelVersion(), None, None, True, 0, 0, 0, 1.0, 1.0)
+ACCEPTANCE = JobAccepted("0", 1, ModelVersion(), None, "running")
 
 
 def create_job(job_number, signer=SIGNER):
@@ -128,13 +128,10 @@ async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier
     assert read_site_status(config).daemon_state == "stopped"
 
 
-@pytest.mark.parametrize(
-    ("is_running", "is_paused", "expected_status"),
-    [(True, False, "running"), (False, True, "paused"), (False, False, "stopped")],
-)
-async def test_job_list_has_the_operators_status(config, is_running, is_paused, expected_status):
+@pytest.mark.parametrize("expected_status", ["running", "paused", "stopped"])
+async def test_job_list_has_the_operators_status(config, expected_status):
     async with run_site(config, create_job(1)) as site:
-        site.observe_model(create_job(2), replace(ACCEPTANCE, is_job_running=is_running, is_job_paused=is_paused))
+        site.observe_model(create_job(2), replace(ACCEPTANCE, status=expected_status))
     assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended", expected_status]
 
 

@@ -48,6 +48,33 @@ class Encoder(learning.Contributor):
         return np.array(contribution)
 
 
+class Host:
+    """`abstentions` is by job ID, or None for all jobs."""
+
+    import_id = ""
+
+    def __init__(self, script, encoder):
+        self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
+
+    def load_model(self, data):
+        return self._script.load_model(data)
+
+    def create_updates(self, job_id):
+        return Updates(self.encoder, max_staleness_s=600.0)
+
+    def get_abstention(self, job):
+        return self.abstentions.get(job and job.job_id) or self.abstentions.get(None)
+
+    def get_import_id(self, job):
+        return self.import_id
+
+    def synchronize_costs(self, job_costs):
+        self.job_costs = dict(job_costs)
+
+    def build_budget_report(self):
+        return messages.BudgetReport(1.0)
+
+
 class Script:
     """While `is_delayed(hospital_id, item)` holds, that message stays in transit. A commit has no hospital ID."""
 
@@ -72,6 +99,7 @@ class Script:
         signers = [Signer(b"%32d" % key) for key in range(self.hospital_count)]
         members = tuple(Member(key, f"hospital-{key}", signer.public_key) for key, signer in enumerate(signers))
         roster = sign_roster(Roster("test", 1, members, (), self.hospital_count), AUTHORITY)
+        self.hosts = [Host(self, self._encoder) for _ in signers]
         self.hospitals = [
             Hospital(
                 HospitalIdentity(
@@ -84,8 +112,7 @@ class Script:
                 ),
                 roster,
                 effects.DurableState(),
-                self.load_model,
-                lambda: Updates(self._encoder, max_staleness_s=600.0),
+                self.hosts[key],
                 lambda: self.now,
             )
             for key, signer in enumerate(signers)
@@ -97,13 +124,15 @@ class Script:
 
     def replace_leader(self, clock_offset_s=0.0):
         """Start the next term. Everything in transit is lost."""
-        history = self.leader.job.history if self.leader else ModelHistory(self.model_type())
+        histories = {self.model_type().job_id: ModelHistory(self.model_type())}
+        if self.leader:
+            histories = {job_id: job.history for job_id, job in self.leader.jobs.items()}
         self.term += 1
         self._in_transit.clear()
         self.leader = Leader(
             self.term,
             self.state,
-            history,
+            histories,
             self.masked_sums,
             self.policy,
             self.settings,
@@ -112,6 +141,13 @@ class Script:
         )
         for hospital_id in sorted(self.connected_ids):
             self.connect_hospital(hospital_id)
+
+    def commit_change(self, body, model=None):
+        self.leader.handle_change(self._append_entry(body), model, self.now)
+
+    def set_abstention(self, hospital_id, abstention, job_id=None):
+        self.hosts[hospital_id].abstentions[job_id] = abstention
+        self.hospitals[hospital_id].recheck_jobs()
 
     def connect_hospital(self, hospital_id):
         self.connected_ids.add(hospital_id)

@@ -2,9 +2,7 @@ import dataclasses
 
 import pytest
 
-from padsum.protocol.leader.acceptance import build_acceptance
-from padsum.protocol.leader.subscriptions import Subscription
-from padsum.protocol.messages import StockReport
+from padsum.protocol.messages import JobAccepted, StockReport
 from tests.protocol.scripting import Script
 
 
@@ -12,17 +10,17 @@ def test_acceptance_names_as_many_saved_rounds_as_can_overlap():
     script = Script()
     script.run_until(lambda: script.state.saved_round_count == 5)
     assert script.state.update_count == 5 * script.hospital_count
-    acceptance = build_acceptance(
-        script.leader.sessions, 0, script.state, script.state.job, Subscription(b""), None, {}
-    )[-1]
-    assert (*acceptance.earlier_included_round_ids, acceptance.included_round_id) == (3, 4, 5)
+    script.disconnect_hospital(0)
+    script.connect_hospital(0)
+    script.run_until(lambda: script.get_in_transit(0, JobAccepted))
+    assert script.get_in_transit(0, JobAccepted)[0].included_round_ids == (3, 4, 5)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
 def test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session(has_new_leader):
     def record_message(hospital_id, message):
         if hospital_id == 3:
-            sent.append(message)
+            sent.extend([message, *getattr(message, "subscriptions", ())])
         return message
 
     script, sent = Script(interval_s=5.0), []

@@ -1,7 +1,5 @@
 """What the log tells a hospital about uploads that its other processes have made."""
 
-import dataclasses
-
 from padsum.protocol import log
 from padsum.protocol.round_messages import Acknowledge, Response
 from tests.protocol.scripting import Script
@@ -10,10 +8,10 @@ from tests.protocol.scripting import Script
 def reconnect_hospital(script, hospital_id, import_id):
     script.disconnect_hospital(hospital_id)
     hospital = script.hospitals[hospital_id]
-    hospital._identity, hospital.acceptance = dataclasses.replace(hospital._identity, import_id=import_id), None
+    script.hosts[hospital_id].import_id = import_id
     script.connect_hospital(hospital_id)
-    script.run_until(lambda: hospital.acceptance is not None)
-    return hospital.acceptance
+    script.run_until(lambda: hospital.is_subscribed("0"))
+    return hospital.jobs["0"].acceptance
 
 
 def test_log_names_each_data_set_once_and_before_its_first_unmasking():
@@ -36,13 +34,14 @@ def test_acceptance_charges_a_closed_round_that_was_abandoned():
     script.delay_messages(Response)
     script.run_until(lambda: script.state.abandoned_round_count, 600)
     acceptance = reconnect_hospital(script, 0, "")
-    assert acceptance.included_round_id == 0
-    assert acceptance.job_costs["0"].costs["train"] >= len(script.get_bodies(log.RoundClosed)) > 0
+    assert acceptance.included_round_ids == ()
+    assert script.hosts[0].job_costs["0"].costs["train"] >= len(script.get_bodies(log.RoundClosed)) > 0
 
 
 def test_acceptance_charges_an_upload_that_can_still_be_listed():
     script = Script(max_active_rounds=1)
     script.delay_messages(Acknowledge)
     script.run_until(lambda: any(item.has_unlisted_upload(0) for item in script.leader.rounds.values()))
-    assert reconnect_hospital(script, 0, "").job_costs["0"].costs == {"train": 1.0}
+    reconnect_hospital(script, 0, "")
+    assert script.hosts[0].job_costs["0"].costs == {"train": 1.0}
     assert not script.get_bodies(log.RoundClosed)

@@ -114,9 +114,7 @@ def test_new_job_does_not_wait_for_the_interval_of_its_predecessor():
 
     script = Script(interval_s=100.0)
     script.run_until(lambda: script.state.saved_round_count)
-    for hospital in script.hospitals:
-        hospital._load_model = lambda _: NextModel()
-    script._append_entry(JobChanged("running", NextModel().digest, True, NextModel.job_id))
-    script.leader.handle_change(script.state, NextModel(), script.now)
+    script.load_model = lambda _: NextModel()
+    script.commit_change(JobChanged("running", NextModel().digest, True, NextModel.job_id), NextModel())
     script.run_until(lambda: script.state.saved_round_count == 2, timeout_s=10)
     assert script.entries[-1].body.job_id == NextModel.job_id

@@ -1,7 +1,5 @@
 """The sum that is revealed only once, with real state machines and real records of the sites."""
 
-from functools import partial
-
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -10,7 +8,6 @@ from padsum.events import MessageRefused, ResponseSent, UpdateMasked
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.protocol import log
 from padsum.protocol.hospital import effects
-from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.leader import planning
 from padsum.protocol.round_messages import Close, Confirm, Reject, Response, Unmask, Upload
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
@@ -63,8 +60,8 @@ class ReleaseScript(Script):
         self.hospital_count, self.hub_count = hospital_count, hub_count
         super().__init__()
         self.encoders = [RecordingEncoder(self._generator) for _ in self.hospitals]
-        for hospital, encoder in zip(self.hospitals, self.encoders, strict=True):
-            hospital._create_updates = partial(Updates, encoder, 600.0)
+        for host, encoder in zip(self.hosts, self.encoders, strict=True):
+            host.encoder = encoder
 
     def load_model(self, data):
         return ReleaseModel(Script.load_model(data).steps)

@@ -154,7 +154,7 @@ class Checker:
             case "Publish":
                 self._end_rounds(sender, message["entry"]["body"]["round_id"])
                 self._check_saved_round(message["entry"])
-            case "SessionAccepted":
+            case "JobAccepted":
                 self._check_fence(recipient, message["version"]["round_id"])
                 self._check_acceptance(sender, recipient, message)
             case "Status":
@@ -310,7 +310,7 @@ class Checker:
         self.require(round_id >= saved_id, "P4", detail)
 
     def _check_acceptance(self, sender, recipient, acceptance):
-        """A relayed SessionAccepted may have been written at any time since the Hello."""
+        """A relayed JobAccepted may have been written at any time since the Hello."""
         term, ended_id = (
             self._beacons[sender]["term"],
             max(acceptance["ended_round_id"], acceptance["version"]["round_id"]),

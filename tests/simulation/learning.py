@@ -90,7 +90,10 @@ class Contributor:
     def check_job(self, model):
         pass
 
-    def synchronize_costs(self, job_costs, model, closed_round_count):
+    def synchronize_costs(self, job_costs):
+        pass
+
+    def restore_attempts(self, model, closed_round_count):
         pass
 
     def set_trust(self, authority_certificate, roster):

@@ -114,7 +114,7 @@ class JobSimulation(Simulation):
             job_id = self.checker.rounds[message["round_id"]].plan["task"]["task_id"].partition(".")[0]
             is_permitted = self.administrators[sender.machine.node_id].permits_upload(job_id)
             self.checker.require(is_permitted, "consent", f"{sender.machine.name} uploads for {job_id=}")
-        elif recipient.machine.role == "hospital" and b"SessionAccepted" in frame[:32]:
+        elif recipient.machine.role == "hospital" and b"JobAccepted" in frame[:32]:
             message = decode_frame(frame)
             if message["version_entry"] and message["version_entry"]["body"]["type"] == "JobChanged":
                 self.checker.changed_versions.add((message["version"]["round_id"], message["version"]["digest"]))

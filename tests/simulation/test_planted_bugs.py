@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import force_setattr, replace
 
 from padsum.masking.pad import Pad
-from padsum.protocol.messages import SessionAccepted
 from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
@@ -64,15 +63,13 @@ def subtract_a_pad_twice(initialize, self, *arguments):
     self._coder.compute_response = lambda key, ids, pads, share: compute_response(key, ids, pads + pads[:1], share)
 
 
-def offer_the_checkpoint(build_acceptance, sessions, hospital_id, state, *arguments):
-    messages = build_acceptance(sessions, hospital_id, state, *arguments)
-    return [
-        replace(item, version=state.job.checkpoint) if isinstance(item, SessionAccepted) else item for item in messages
-    ]
+def offer_the_checkpoint(subscribe_hospital, self, session, request, job, history):
+    return subscribe_hospital(self, session, request, replace(job, version=job.checkpoint), history)
 
 
 def skip_confirmation(handle_acceptance, self, acceptance, model):
-    self.is_confirmed = self.is_confirmed or acceptance.version != self.version
+    if acceptance.version != self.version:
+        self.model = model
     return handle_acceptance(self, acceptance, model)
 
 
@@ -135,7 +132,7 @@ BUGS = {
         "P4", ("forced_recovery",), REPLICA_BUGS["forced_recovery_skips_only_known_ids"]
     ),
     "acceptance_without_the_rounds_of_this_term": Bug(
-        "P3", ("hospital_crash",), {"protocol.leader.job.build_acceptance": offer_the_checkpoint}
+        "P3", ("hospital_crash",), {"protocol.leader.publisher.JobPublisher.subscribe_hospital": offer_the_checkpoint}
     ),
     "version_shown_after_a_restart": Bug(
         "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_acceptance": skip_confirmation}

@@ -19,7 +19,6 @@ from padsum.protocol.costs import SiteCosts
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
 from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
-from padsum.protocol.messages import BudgetReport
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.signing import compute_digest
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
@@ -43,7 +42,8 @@ class LyingCoordinator:
         self.round_id = 0
         self.boot_nonces = {}
         self.statuses = {}
-        self.hellos = {}
+        # By hospital ID and job ID.
+        self.subscriptions = {}
         self.received = defaultdict(list)
         self.signer = config.load_signer()
         self._connections = {}
@@ -71,8 +71,8 @@ class LyingCoordinator:
 
     async def start_round(self):
         """Abandon the last round, and wait until every hospital has a new update."""
-        self.send(tuple(self.statuses), round_messages.Abandon(self.round_id))
-        expected = messages.Status(self.round_id, self.model.task.task_id, is_ready=True)
+        self.send(tuple(self.statuses), round_messages.Abandon(self.round_id, self.model.job_id))
+        expected = messages.Status(self.model.job_id, self.round_id, self.model.task.task_id, is_ready=True)
         await wait_until_async(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
         self.round_id += 1
 
@@ -88,6 +88,7 @@ class LyingCoordinator:
         plan, _, self.assignments = create_planned_round(
             round_id=self.round_id,
             term=TERM,
+            job_id=self.model.job_id,
             roster_version=self.config.roster.version,
             model_digest=self.model.digest,
             task=self.model.task,
@@ -153,7 +154,13 @@ class LyingCoordinator:
         summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id, b"", self.hospital_ids)
         model = self.model.apply_aggregate(aggregate_values, summary)
         body = RoundSaved(
-            self.round_id, self.hospital_ids, self.round_id, compute_digest(aggregate), model.digest, False
+            self.round_id,
+            self.hospital_ids,
+            self.round_id,
+            compute_digest(aggregate),
+            model.digest,
+            False,
+            job_id=model.job_id,
         )
         return messages.Publish(self._create_entry(body), aggregate), model
 
@@ -164,20 +171,16 @@ class LyingCoordinator:
         self.send_acceptance(self.hospital_ids, self.version, model)
 
     def send_acceptance(self, hospital_ids, version, model):
-        self.send(hospital_ids, messages.ModelSnapshot(model.serialize()))
-        acceptance = messages.SessionAccepted(
-            version=version,
-            version_entry=None,
-            signed_roster=None,
-            is_job_running=True,
-            ended_round_id=self.round_id,
-            closed_round_count=0,
-            included_round_id=0,
-            report_interval_s=5.0,
-            stock_lifetime_s=30.0,
-            job_costs={model.job_id: SiteCosts()},
-        )
-        self.send(hospital_ids, acceptance)
+        """A hospital without a subscription to the model's job is offered that job in place of its others."""
+        for key in hospital_ids:
+            for job_id in self.subscriptions[key].keys() - {model.job_id}:
+                self.send([key], messages.JobRemoved(self.subscriptions[key].pop(job_id).job_id))
+            if (request := self.subscriptions[key].get(model.job_id)) is None:
+                self._accept_session(key, model)
+                continue
+            self.send([key], messages.ModelSnapshot(model.job_id, model.serialize()))
+            number = request.subscription_number
+            self.send([key], messages.JobAccepted(model.job_id, number, version, None, "running", self.round_id))
 
     def build_view(self, first_round_id):
         """Return every upload and response since `first_round_id` as a View, and the lists that had a response.
@@ -201,6 +204,15 @@ class LyingCoordinator:
         assert len(key_ids) == len(set(key_ids))
         return (view if uploads else None), list(revealed_lists.values())
 
+    def _accept_session(self, hospital_id, model):
+        fields = {"job_ids": (model.job_id,), "job_costs": {model.job_id: SiteCosts()}}
+        self.send([hospital_id], messages.SessionAccepted(self.version.position, None, 5.0, 30.0, **fields))
+        self.send([hospital_id], messages.JobOffer(model.job_id, model.describe_job(), "running"))
+
+    def _subscribe_hospital(self, hospital_id, request):
+        self.subscriptions[hospital_id][request.job_id] = request
+        self.send_acceptance([hospital_id], self.version, self.model)
+
     def _create_entry(self, body):
         return create_entry(LogState(index=self.version.entry_index), body, TERM, 0, 0.0, self.signer)
 
@@ -210,12 +222,14 @@ class LyingCoordinator:
         while True:
             message = messages.decode_hospital_message(await connection.receive())
             if isinstance(message, messages.Hello):
-                self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
-                self.send_acceptance([hospital_id], self.version, self.model)
+                self.subscriptions[hospital_id], self.boot_nonces[hospital_id] = {}, message.boot_nonce
+                self._accept_session(hospital_id, self.model)
+                for request in message.subscriptions:
+                    self._subscribe_hospital(hospital_id, request)
+            elif isinstance(message, messages.Subscribe):
+                self._subscribe_hospital(hospital_id, message)
             elif isinstance(message, messages.Status):
-                self.statuses[hospital_id] = replace(
-                    message, plan_round_id=0, training_s=0.0, weight=1.0, budget=BudgetReport()
-                )
+                self.statuses[hospital_id] = replace(message, plan_round_id=0, training_s=0.0, weight=1.0, import_id="")
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))

@@ -203,5 +203,13 @@ class Coordinator:
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         wall_time = self._environment.get_wall_time()
         return Leader(
-            leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period, wall_time
+            leadership.term,
+            state,
+            {} if history is None else {state.job_id: history},
+            masked_sums,
+            config.policy,
+            config.rounds,
+            now,
+            period,
+            wall_time,
         )

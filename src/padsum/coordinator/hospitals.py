@@ -121,7 +121,7 @@ class HospitalConnections:
         match notice:
             case messages.Received(_, hospital_id, Witness() as witness):
                 if hospital_id in self._get_roster().roster.hospital_ids:
-                    self._replica.observe_witness(hospital_id, witness.entry, witness.task_id)
+                    self._replica.observe_witness(hospital_id, witness.entry, witness.job_ids)
             case messages.Received(connection_id, _, RosterOffer(signed_roster)):
                 try:
                     self._offer_roster(signed_roster)

@@ -301,8 +301,7 @@ class OperatorService:
     ) -> object:
         match request:
             case requests.GetBudgetReports():
-                subscriptions = term.leader.job.subscriptions.by_hospital
-                return {member_id: item.status.budget for member_id, item in subscriptions.items() if item.status}
+                return term.leader.sessions.budgets
             case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.job.version.round_id, _require_model(term).serialize())
             case requests.GetProgress(None):

@@ -114,7 +114,7 @@ class RoundReplica(Replica[Entry, LogState]):
     def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
         super().__init__(config, RoundLogFormat(), observer, environment or Environment())
         self._signer = config.load_signer()
-        self._witnessed_task_ids: dict[int, str] = {}
+        self._witnessed_job_ids: dict[int, tuple[str, ...]] = {}
         self.remaining_log = LocalLogReader(self, self._store)
         self._witnesses = Witnesses(config, self._store, self._reader, self._is_unstored)
         self._staleness = StalenessCheck(self._witnesses)
@@ -190,10 +190,10 @@ class RoundReplica(Replica[Entry, LogState]):
             STOP_STEP_TIMEOUT_S,
         )
 
-    def observe_witness(self, hospital_id: int, entry: Entry | None, task_id: str = "") -> None:
+    def observe_witness(self, hospital_id: int, entry: Entry | None, job_ids: tuple[str, ...] = ()) -> None:
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
         self._witnesses.observe_entry(hospital_id, entry)
-        self._witnessed_task_ids[hospital_id] = task_id
+        self._witnessed_job_ids[hospital_id] = job_ids
 
     def get_unverified_reason(self) -> str | None:
         """Return why this replica's log may be an old one although nothing contradicts it."""
@@ -227,7 +227,7 @@ class RoundReplica(Replica[Entry, LogState]):
             round_id=state.job.version.round_id,
             jobs=jobs,
             unknown_entries=unknown_entries,
-            witnessed_task_ids=set(filter(None, self._witnessed_task_ids.values())),
+            witnessed_task_ids=set[str]().union(*self._witnessed_job_ids.values()),
         )
 
     async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:

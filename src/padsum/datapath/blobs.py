@@ -20,6 +20,7 @@ from padsum.protocol.messages import (
     MAX_PENDING_BLOB_COUNT,
     BlobPart,
     CoordinatorMessage,
+    JobAccepted,
     ModelSnapshot,
     Publish,
     SessionAccepted,
@@ -70,8 +71,8 @@ class BlobCache:
         match message:
             case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), aggregate):
                 return replace(message, aggregate=b""), self._get_blob(digest, aggregate)
-            case ModelSnapshot(model, digest):
-                return ModelSnapshot(memoryview(b""), digest), self._get_blob(digest, model)
+            case ModelSnapshot(_, model, digest):
+                return replace(message, model=memoryview(b"")), self._get_blob(digest, model)
             case SessionAccepted(signed_roster=roster, witness_entry=entry) if roster or entry:
                 blob = self._get_blob(*self._encode_attachment(roster, entry))
                 return replace(message, signed_roster=None, witness_entry=None, attachment_digest=blob.digest), blob
@@ -123,12 +124,12 @@ class BlobReceiver:
             return None
         return self._blobs.pop(digest)[1].getvalue()
 
-    def attach_blob(self, message: CoordinatorMessage, is_accepted: bool) -> CoordinatorMessage:
-        """Undo `detach_blob`. The blobs of a catch-up are kept until its SessionAccepted."""
+    def attach_blob(self, message: CoordinatorMessage, is_subscribed: bool) -> CoordinatorMessage:
+        """Undo `detach_blob`. The blobs of a catch-up are kept until its JobAccepted."""
         match message:
             case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), b""):
                 message = replace(message, aggregate=self._get_content(digest))
-            case ModelSnapshot(model, digest) if not model:
+            case ModelSnapshot(_, model, digest) if not model:
                 message = replace(message, model=memoryview(self._get_content(digest)))
             case SessionAccepted(attachment_digest=digest) if digest:
                 try:
@@ -137,7 +138,7 @@ class BlobReceiver:
                     self._blobs.clear()
                     raise ProtocolError(f"malformed attachment: {error}") from None
                 message = replace(message, **msgspec.structs.asdict(attachment))
-        if isinstance(message, SessionAccepted) or (is_accepted and isinstance(message, Publish | ModelSnapshot)):
+        if isinstance(message, JobAccepted) or (is_subscribed and isinstance(message, Publish | ModelSnapshot)):
             self._blobs.clear()
         return message
 

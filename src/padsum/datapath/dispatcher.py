@@ -29,6 +29,7 @@ from padsum.protocol.messages import (
     CoordinatorMessage,
     Hello,
     HospitalMessage,
+    JobAccepted,
     Redirect,
     RouteReport,
     SessionAccepted,
@@ -229,7 +230,7 @@ class Dispatcher:
         frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
         for session in sessions:
             connection_ids[session.attachment].append(session.connection_id)
-            if isinstance(message, SessionAccepted):
+            if isinstance(message, JobAccepted):
                 session.blob_offsets.clear()
         for attachment, group in connection_ids.items():
             attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))

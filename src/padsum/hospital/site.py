@@ -36,7 +36,7 @@ from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, Publish, SessionAccepted
+from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, JobAccepted, Publish
 from padsum.protocol.operators import get_common_name
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
@@ -75,7 +75,7 @@ class Site:
         # The coordinator's ID by round ID, while a full disk delays the records of saved rounds.
         self._unrecorded_inclusions: dict[int, int] = {}
         self._verifier: JobVerifier
-        self._observed: tuple[GlobalModel, SessionAccepted, bool] | None = None
+        self._observed: tuple[GlobalModel, JobAccepted, bool] | None = None
         self._unstored_models: dict[str, GlobalModel] = {}
         self._is_store_due = asyncio.Event()
         self._store_lock = threading.Lock()
@@ -96,7 +96,7 @@ class Site:
     def get_abstention(self, model: GlobalModel | None) -> Abstention | None:
         return self.consent.get_abstention(None if model is None else model.progress)
 
-    def observe_model(self, model: GlobalModel, acceptance: SessionAccepted) -> None:
+    def observe_model(self, model: GlobalModel, acceptance: JobAccepted) -> None:
         """A site that has left stores no further version, but its decisions must still name the current job."""
         has_left = self.get_abstention(None) == "left"
         if (model, acceptance, has_left) == self._observed:
@@ -140,8 +140,8 @@ class Site:
     def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         """Record the saved rounds that `message` lists this hospital in."""
         round_ids: tuple[int, ...] = ()
-        if isinstance(message, SessionAccepted):
-            round_ids = (*message.earlier_included_round_ids, message.included_round_id)
+        if isinstance(message, JobAccepted):
+            round_ids = message.included_round_ids
         elif isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
             round_ids = (body.round_id,) if self._config.hospital_id in body.participant_ids else ()
         for round_id in round_ids:
@@ -216,7 +216,7 @@ class Site:
             has_unreadable_decisions=bool(self.consent.problem),
         )
 
-    def _describe_job(self, model: GlobalModel, acceptance: SessionAccepted) -> SiteJob:
+    def _describe_job(self, model: GlobalModel, acceptance: JobAccepted) -> SiteJob:
         progress, signed_job, signer_name = model.progress, model.progress.signed_job, None
         try:
             self._verifier.verify_model(model)
@@ -231,9 +231,9 @@ class Site:
             _spell_out_infinities(progress.job),
             signer_name,
             "" if signed_job is None else compute_approval_code(signed_job.content),
-            "finished" if model.is_finished else "running" if acceptance.is_job_running else "paused or stopped",
+            "finished" if model.is_finished else "running" if acceptance.status == "running" else "paused or stopped",
             progress.round_count,
-            is_paused=acceptance.is_job_paused,
+            is_paused=acceptance.status == "paused",
             statistic_key=progress.statistic_key if signer_name and model.is_release() else "",
         )
         # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exception is one

@@ -22,6 +22,7 @@ from padsum.protocol.messages import (
     CoordinatorMessage,
     Hello,
     HospitalMessage,
+    LogHead,
     Probe,
     Publish,
     Redirect,
@@ -49,6 +50,8 @@ class Session(Protocol):
 
     @property
     def is_accepted(self) -> bool: ...
+
+    def is_subscribed(self, job_id: str) -> bool: ...
 
     def build_witness(self) -> Witness: ...
 
@@ -203,8 +206,9 @@ class Uplink:
                 self._handle_leader_message(name, self._leader_id, message)
 
     def _handle_leader_message(self, name: str, leader_id: int, message: CoordinatorMessage) -> None:
+        is_subscribed = isinstance(message, Publish) and self._session.is_subscribed(message.job_id)
         try:
-            message = self._blobs.attach_blob(message, self._session.is_accepted)
+            message = self._blobs.attach_blob(message, is_subscribed)
         except ProtocolError as error:
             self._session.refuse_frame(name, error)
             self._remove_channel(name)
@@ -215,7 +219,7 @@ class Uplink:
                     self._masked_sent_at = math.inf
                     self._routes.record_delivery(name)
                 self._end_round(round_id)
-            case Abandon(round_id):
+            case Abandon(round_id) | LogHead(Entry(body=RoundSaved(round_id))):
                 self._end_round(round_id)
         self._session.handle_message(leader_id, message)
         if isinstance(message, SessionAccepted):

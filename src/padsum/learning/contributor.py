@@ -139,12 +139,11 @@ class Contributor:
     def build_budget_report(self) -> BudgetReport:
         return self._budget.build_report()
 
-    def synchronize_costs(
-        self, job_costs: Mapping[str, SiteCosts], model: GlobalModel | None = None, closed_round_count: int = 0
-    ) -> None:
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         self._budget.synchronize_costs(job_costs)
-        if model is not None:
-            self._budget.restore_attempts(model.progress, closed_round_count)
+
+    def restore_attempts(self, model: GlobalModel, closed_round_count: int) -> None:
+        self._budget.restore_attempts(model.progress, closed_round_count)
 
     def check_job(self, model: GlobalModel) -> None:
         """Raise JobRefusedError unless this hospital can take part."""

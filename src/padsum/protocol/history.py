@@ -59,7 +59,8 @@ class ModelHistory:
         if (steps := self.get_steps_since(model_digest)) is not None:
             return None, steps
         if self._snapshot is None:
-            self._snapshot = self.model.digest, ModelSnapshot(memoryview(self.model.serialize()), self.model.digest)
+            model = self.model
+            self._snapshot = model.digest, ModelSnapshot(model.job_id, memoryview(model.serialize()), model.digest)
         snapshot_digest, snapshot = self._snapshot
         return snapshot, self.get_steps_since(snapshot_digest) or ()
 

@@ -1,4 +1,7 @@
-"""The messages of a session between a hospital and a coordinator, and the encoding of all messages."""
+"""The messages of a session between a hospital and a coordinator, and the encoding of all messages.
+
+Once a session is accepted, only the order of one job's messages matters. A round's messages belong to its plan's job.
+"""
 
 import math
 from typing import Annotated, Literal
@@ -10,7 +13,7 @@ from padsum.masking.policy import Policy
 from padsum.protocol.costs import JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
-from padsum.protocol.log import Entry, ModelVersion
+from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import (
     Abandon,
@@ -29,6 +32,8 @@ ROUTE_TIMEOUT_S = 1.5
 # The interval of the beacons on a connection without a session.
 IDLE_BEACON_INTERVAL_S = 2.0
 MAX_ROUTE_COUNT = 256
+# The jobs that one hospital may be offered at a time, queued and recently ended ones included.
+MAX_JOB_COUNT = 1024
 # A model of 32 million parameters with its optimizer state and best version takes 640 MB.
 MAX_BLOB_BYTES = 2**30
 # A catch-up has a snapshot, up to 32 steps and a roster.
@@ -40,6 +45,7 @@ BlobOffsets = Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDIN
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 MAX_FORMER_ID_COUNT = 4096
+MAX_DESCRIPTION_BYTES = 2**21
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
 Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
@@ -93,11 +99,11 @@ class BlobPart(BaseMessage, frozen=True):
 class Witness(BaseMessage, frozen=True):
     """The latest log entry on the hospital's disk, for any coordinator that asks. None after a disk loss.
 
-    `task_id` begins with the ID of the hospital's job, so that an operator learns which job a recovery would lose.
+    `job_ids` are the latest jobs of which it has a version, so that an operator learns which a recovery would lose.
     """
 
     entry: Entry | None
-    task_id: Text = ""
+    job_ids: Annotated[tuple[JobId, ...], msgspec.Meta(max_length=MAX_JOB_COUNT)] = ()
 
 
 class Heartbeat(BaseMessage, frozen=True):
@@ -106,36 +112,68 @@ class Heartbeat(BaseMessage, frozen=True):
     is_receiving: bool = False
 
 
-class Hello(BaseMessage, frozen=True):
-    """Starts a session with the leader. Until `is_confirmed`, the reply must follow a fenced transaction.
+class JobOffer(BaseMessage, frozen=True):
+    """Tells a member of the job's cohort what it needs for its decision, and no model. It follows each change too.
 
-    A repetition has the same `session_number`, and is not answered twice. `round_ids` are the hospital's active rounds.
-    `key_lifetime_s` is the longest time that key can have left on delivery, at its median link, and
-    `min_key_lifetime_s` at its worst one. With `ready_task_id`, it has an
-    unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
-    each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
-    `planned_key_bytes` is the key of its latest plans by round ID, since a round can be lost before its first entry.
-    `import_id` is the random revision of its data set. The privacy costs of `former_hospital_ids` are its own.
+    `description` is the result of `Model.describe_job`. The hospital answers with Subscribe or Unsubscribe.
+    """
+
+    job_id: JobId
+    description: Annotated[bytes, msgspec.Meta(max_length=MAX_DESCRIPTION_BYTES)]
+    status: JobStatus | None
+
+
+class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
+    """Asks for the versions of a job after `model_digest`. The JobAccepted repeats `subscription_number`.
+
+    With `ready_task_id`, the hospital has an unclaimed update, so the leader need not wait a round trip for its Status.
+    `import_id` is the random revision of its data set. `planned_key_bytes` is the key of its latest plans by round ID,
+    since a round can be lost before its first entry. `blob_offsets` says how much it has of an interrupted catch-up.
+    """
+
+    job_id: JobId
+    subscription_number: int = 0
+    model_digest: Digest = b""
+    ready_task_id: Text = ""
+    import_id: Text = ""
+    planned_key_bytes: Annotated[dict[int, KeyBytes], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
+    blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
+
+
+class Unsubscribe(BaseMessage, frozen=True):
+    """The hospital takes no sum or model of the job, and sends no update. It still holds pads."""
+
+    job_id: JobId
+    abstention: Abstention | None = None
+    problem: Text = ""
+
+
+class Hello(BaseMessage, frozen=True):
+    """Starts a session with the leader, and in it the `subscriptions` of the last session.
+
+    Unless `is_confirmed`, the reply must follow a fenced transaction. It is set if a leader of this term or an earlier
+    one has accepted this process. A repetition has the same `session_number`, and is not answered twice.
+    `round_ids` are the hospital's active rounds. `key_lifetime_s` is the longest time that key can have left on
+    delivery, at its median link, and `min_key_lifetime_s` at its worst one. `witness_position` is the term and index of
+    the entry on its disk. The privacy costs of `former_hospital_ids` are its own. `abstention` covers all jobs.
     """
 
     term: int
     boot_nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
     is_confirmed: bool
     roster_version: int
-    model_digest: bytes
+    subscriptions: Annotated[tuple[Subscribe, ...], msgspec.Meta(max_length=MAX_JOB_COUNT)] = ()
     session_number: int = 0
-    round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = ()
+    round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_JOB_COUNT * MAX_ACTIVE_ROUND_COUNT)] = ()
     key_lifetime_s: Duration = 900.0
-    ready_task_id: Text = ""
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
     witness_position: tuple[int, int] = (0, 0)
     min_key_lifetime_s: Duration | None = None
     policy: Policy | None = None
-    planned_key_bytes: Annotated[dict[int, KeyBytes], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = msgspec.field(
-        default_factory=dict
-    )
-    import_id: Text = ""
     former_hospital_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FORMER_ID_COUNT)] = ()
+    abstention: Abstention | None = None
 
 
 class RosterOffer(BaseMessage, frozen=True):
@@ -145,58 +183,107 @@ class RosterOffer(BaseMessage, frozen=True):
 
 
 class ModelSnapshot(BaseMessage, frozen=True):
-    """A serialized model, from which the next SessionAccepted starts."""
+    """A serialized model, from which the job's next JobAccepted starts."""
 
+    job_id: JobId
     model: memoryview
     digest: Digest = b""
 
 
 class Publish(BaseMessage, frozen=True):
-    """A committed RoundSaved entry with its aggregate."""
+    """A committed RoundSaved entry with its aggregate, for the job's subscribers."""
 
     entry: Entry
     aggregate: bytes
 
+    @property
+    def job_id(self) -> str:
+        return body.job_id if isinstance(body := self.entry.body, RoundSaved) else ""
+
+
+class LogHead(BaseMessage, frozen=True):
+    """The entry of a job's new version, for all other hospitals to store. A RoundSaved entry ends its round."""
+
+    entry: Entry
+
+
+class HolderProbe(BaseMessage, frozen=True):
+    """For a holder without a subscription that has left `round_id` unanswered. It gets plans once it returns this."""
+
+    job_id: JobId
+    round_id: int
+
 
 class SessionAccepted(BaseMessage, frozen=True):
-    """Answers a Hello, and also follows a job or roster change.
+    """Answers a Hello, and also follows a roster change. No message overtakes it, and it overtakes none.
 
-    `version` follows from the hospital's model or a preceding Snapshot through the last `step_count` Publish messages.
-    On the network, `signed_roster` and `witness_entry` are in the blob `attachment_digest`.
-
-    `included_round_id` is the last saved round that lists this hospital. The hospital stores `witness_entry`, so that
-    no later recovery from an older log issues the same terms and round IDs again, or readmits a removed hospital.
+    `version_position` is that of the highest version of any job in the log. The hospital stores `witness_entry` and
+    `head_entry`, so that no later recovery from an older log issues the same terms and round IDs again, or readmits a
+    removed hospital. On the network, `signed_roster` and `witness_entry` are in the blob `attachment_digest`.
     `blob_offsets` says how much the leader has of each message that this hospital has sent in parts.
     """
 
-    version: ModelVersion
-    version_entry: Entry | None
+    version_position: tuple[int, int]
     signed_roster: SignedRoster | None
-    is_job_running: bool
-    ended_round_id: int
-    closed_round_count: int
-    included_round_id: int
     report_interval_s: Seconds
     stock_lifetime_s: Seconds
     witness_entry: Entry | None = None
-    step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    head_entry: Entry | None = None
     roster_version: int | None = None
-    # The hospital discards all its other rounds.
+    # The hospital discards all its other jobs and rounds.
+    job_ids: tuple[JobId, ...] = ()
     active_round_ids: tuple[int, ...] = ()
     heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
     attachment_digest: Digest = b""
-    is_job_paused: bool = False
-    earlier_included_round_ids: tuple[int, ...] = ()
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
-    # The data sets that the job has read from this hospital, and what each job of the log has cost it.
-    import_ids: tuple[Text, ...] = ()
+    # What each job of the log has cost this hospital.
     job_costs: dict[JobId, SiteCosts] = msgspec.field(default_factory=dict)
+
+
+class JobAccepted(BaseMessage, frozen=True):
+    """Answers a Subscribe, and also follows each change of the job.
+
+    `version` follows from the hospital's model or a preceding ModelSnapshot through the last `step_count` Publish
+    messages. `included_round_ids` are the last saved rounds that list this hospital, and `import_ids` the data sets
+    that the job has read from it.
+    """
+
+    job_id: JobId
+    subscription_number: int
+    version: ModelVersion
+    version_entry: Entry | None
+    status: JobStatus | None
+    ended_round_id: int = 0
+    closed_round_count: int = 0
+    included_round_ids: tuple[int, ...] = ()
+    import_ids: tuple[Text, ...] = ()
+    step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+
+
+class JobRemoved(BaseMessage, frozen=True):
+    """The leader no longer serves the job to this hospital."""
+
+    job_id: JobId
+
+
+class CostsChanged(BaseMessage, frozen=True):
+    """Updates `SessionAccepted.job_costs` when a job starts or ends."""
+
+    job_id: JobId
+    costs: SiteCosts
 
 
 class StockLifetime(BaseMessage, frozen=True):
     """Replaces `SessionAccepted.stock_lifetime_s` when the timeout of the next plans changes."""
 
     lifetime_s: Seconds
+
+
+class SessionIntervals(BaseMessage, frozen=True):
+    """Replaces these values of SessionAccepted when the shortest interval of the running jobs changes."""
+
+    report_interval_s: Seconds
+    heartbeat_interval_s: Seconds
 
 
 class Resend(BaseMessage, frozen=True):
@@ -217,13 +304,21 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     job_number: Offset = 0
 
 
+class SiteStatus(BaseMessage, frozen=True):
+    """What applies to all jobs. It is sent at the start of a session and whenever it changes."""
+
+    abstention: Abstention | None = None
+    budget: BudgetReport = BudgetReport()
+
+
 class Status(BaseMessage, frozen=True):
-    """Sent after every round and whenever readiness changes. `problem` says why the hospital cannot contribute.
+    """A subscriber sends it after every round and whenever readiness changes. `problem` says why it cannot contribute.
 
     With `is_ready`, it has an update for `task_id` that no plan up to `plan_round_id` has claimed.
     `training_s` is how long its last update took. `weight` is the highest that it can afford for its next update.
     """
 
+    job_id: JobId
     ended_round_id: int
     task_id: Text
     is_ready: bool
@@ -232,7 +327,7 @@ class Status(BaseMessage, frozen=True):
     training_s: Duration = 0.0
     abstention: Abstention | None = None
     weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
-    budget: BudgetReport = BudgetReport()
+    import_id: Text = ""
 
 
 class StockReport(BaseMessage, frozen=True):
@@ -262,9 +357,12 @@ class Refusal(BaseMessage, frozen=True):
     reason: Text
 
 
-SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
+HospitalJobMessage = Subscribe | Unsubscribe | Status | HolderProbe
+SessionMessage = Heartbeat | SiteStatus | StockReport | HospitalJobMessage | HospitalRoundMessage
 HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | BlobPart | SessionMessage
-LeaderMessage = ModelSnapshot | SessionAccepted | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
+LeaderJobMessage = JobOffer | ModelSnapshot | JobAccepted | JobRemoved | CostsChanged | Publish | Abandon | HolderProbe
+LeaderSessionMessage = SessionAccepted | StockLifetime | SessionIntervals | LogHead
+LeaderMessage = LeaderSessionMessage | LeaderJobMessage | Open | Resend | LeaderRoundMessage
 CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 
 encode_message = msgspec.msgpack.Encoder().encode

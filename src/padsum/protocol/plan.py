@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Set
 from functools import cached_property
+from typing import Annotated
 
 import msgspec
 
@@ -35,6 +36,8 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     skip_count: int | msgspec.UnsetType = msgspec.UNSET
     # Only in a release: the number of sites that have the data set.
     site_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Empty in the log entries of releases up to 0.4.0.
+    job_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{0,32}$")] = ""
 
     @cached_property
     def plan_hash(self) -> bytes:

@@ -7,6 +7,7 @@ import msgspec
 from padsum.masking.id_sets import IdSet
 from padsum.masking.scheme import Groups
 from padsum.protocol.assignments import MemberAssignment
+from padsum.protocol.costs import JobId
 from padsum.protocol.log import Entry
 from padsum.protocol.plan import RoundPlan
 
@@ -103,6 +104,7 @@ class Response(BaseMessage, frozen=True):
 
 class Abandon(BaseMessage, frozen=True):
     round_id: int
+    job_id: JobId
 
 
 class Decline(BaseMessage, frozen=True):

@@ -1,7 +1,7 @@
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.learning.privacy.accounting import compute_cost_limit
-from padsum.protocol.messages import BudgetReport, Status
-from tests.protocol.leader.test_machine import create_hello, create_leader
+from padsum.protocol.messages import BudgetReport, SiteStatus, Status
+from tests.protocol.leader.test_machine import JOB_ID, create_leader, start_session
 from tests.protocol.leader.test_planning import CheckingScript
 
 
@@ -12,9 +12,9 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
         return [hospital.state for hospital in describe_hospitals(leader, now)[:6]]
 
     for hospital_id, decision in enumerate(decisions):
-        leader.handle_hello(hospital_id, create_hello(is_confirmed=True), 0.0)
+        start_session(leader, hospital_id)
         assert list_states()[hospital_id] == "catching up"
-        leader.handle_message(hospital_id, Status(0, "", decision is None, abstention=decision), 0.0)
+        leader.handle_message(hospital_id, Status(JOB_ID, 0, "", decision is None, abstention=decision), 0.0)
     assert list_states() == [*decisions[:4], "ready", "disconnected"]
 
     leader.handle_disconnect(2, 0.0)
@@ -27,14 +27,15 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
 
 def test_remaining_epsilon_is_at_the_sites_own_delta():
     leader, budget = create_leader(), BudgetReport(compute_cost_limit(32, 1e-7), 1e-7)
-    leader.handle_hello(0, create_hello(is_confirmed=True), 0.0)
-    leader.handle_message(0, Status(0, "", False, budget=budget), 0.0)
+    start_session(leader, 0)
+    leader.handle_message(0, SiteStatus(budget=budget), 0.0)
     assert describe_hospitals(leader, 0.0)[0].remaining_epsilon == 32
 
 
 def test_low_weight_is_no_problem_of_a_paused_site():
     script = CheckingScript()
-    script.encoders[3].weight, script.hospitals[3]._get_abstention = 0.35, lambda _: "paused"
+    script.encoders[3].weight = 0.35
+    script.set_abstention(3, "paused")
     script.run_until(lambda: describe_hospitals(script.leader, script.now)[3].state == "paused")
     assert not describe_hospitals(script.leader, script.now)[3].problem
 

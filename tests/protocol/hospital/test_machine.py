@@ -40,16 +40,16 @@ def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
     """With opposite constant models, one statistic sum would give a hospital's weight apart from the others'."""
     script = SlowDrawScript()
     script.run_until(lambda: script.draw)
-    hospital, round_id = script.hospitals[0], script.draw[0].round_id
+    hospital = script.hospitals[0]
     model = TrainingModel(((0, (1,) * TrainingModel.task.length),)) if is_replaced else TrainingModel()
     version = ModelVersion(0, 100, model.digest)
-    hospital.handle_message(0, ModelSnapshot(model.serialize()))
-    hospital.handle_message(0, replace(hospital.acceptance, version=version, active_round_ids=(round_id,)))
+    hospital.handle_message(0, ModelSnapshot(model.job_id, model.serialize()))
+    hospital.handle_message(0, replace(hospital.jobs[model.job_id].acceptance, version=version))
     script.finish_draw()
     undisturbed = SlowDrawScript()
     undisturbed.run_until(lambda: undisturbed.draw)
     undisturbed.finish_draw()
-    assert hospital.acceptance.version == version
+    assert hospital.jobs[model.job_id].acceptance.version == version
     [upload] = script.get_in_transit(0, Upload)
     assert [upload] == undisturbed.get_in_transit(0, Upload)
 
@@ -106,7 +106,7 @@ def test_resent_upload_keeps_its_job_and_the_expiry_of_its_pads():
     script.run_until(lambda: script.get_in_transit(0, Upload))
     hospital, [upload] = script.hospitals[0], script.get_in_transit(0, Upload)
     hospital.handle_message(0, Resend(upload.round_id, needs_upload=True))
-    assert Send(upload, 0, script.now + 900, TrainingModel()) in hospital.poll()
+    assert Send(upload, 0, script.now + 900, TrainingModel(), TrainingModel.job_id) in hospital.poll()
 
 
 @pytest.mark.parametrize(("suspension_s", "is_masked"), [(500, True), (700, False)])
@@ -123,7 +123,7 @@ def test_suspension_counts_towards_the_age_of_an_update(buffered_type, suspensio
     else:
         script._poll_hospital(0)
         next_model = TrainingModel((*script.leader.job.history.model.steps, (99, (0,) * TrainingModel.task.length)))
-        assert hospital.job.updates.is_ready(next_model, script.now) == is_masked
+        assert hospital.jobs[next_model.job_id].updates.is_ready(next_model, script.now) == is_masked
 
 
 @pytest.mark.parametrize(("method_name", "purpose"), [("mask_update", "mask"), ("compute_response", "response")])

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from padsum.events import PlanAccepted
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.hospital.effects import Compute
+from padsum.protocol.hospital.effects import Compute, Send
 from padsum.protocol.hospital.replay_window import WINDOW_SIZE, ReplayWindow
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import ModelSnapshot
+from padsum.protocol.messages import JobAccepted, JobOffer, JobRemoved, ModelSnapshot, Status
 from padsum.protocol.round_messages import Abandon, Decline, Open
 from tests.protocol.scripting import Script, TrainingModel
 
@@ -30,10 +30,14 @@ class TwoJobScript(Script):
         self._deliver_item(0, message)
 
     def switch_job(self, snapshot):
-        hospital = self.hospitals[0]
-        version = ModelVersion(0, hospital.acceptance.version.entry_index + 1, self.load_model(snapshot).digest)
-        hospital.handle_message(0, ModelSnapshot(snapshot))
-        hospital.handle_message(0, replace(hospital.acceptance, version=version))
+        hospital, model = self.hospitals[0], self.load_model(snapshot)
+        [job] = hospital.jobs.values()
+        version = ModelVersion(0, job.acceptance.version.entry_index + 1, model.digest)
+        hospital.handle_message(0, JobRemoved(job.job_id))
+        self.send_message(JobOffer(model.job_id, b"", "running"))
+        number = hospital.jobs[model.job_id].subscription.number
+        hospital.handle_message(0, ModelSnapshot(model.job_id, snapshot))
+        hospital.handle_message(0, JobAccepted(model.job_id, number, version, None, "running"))
 
 
 def test_window_accepts_exactly_the_new_ids_within_its_span():
@@ -68,7 +72,7 @@ def test_plan_that_a_higher_id_has_overtaken_is_accepted_and_ends_by_itself():
     message = script.receive_plan()
     for round_id in (9, 5):
         script.send_message(replace(message, plan=replace(message.plan, round_id=round_id)))
-    script.send_message(Abandon(5))
+    script.send_message(Abandon(5, TrainingModel.job_id))
     assert [event.round_id for event in script.get_events(PlanAccepted)] == [9, 5]
     assert list(script.voided_round_ids) == [5]
 
@@ -82,4 +86,5 @@ def test_new_job_neither_awaits_nor_uses_the_computation_of_its_predecessor():
         requests += [effect for effect in hospital.poll() if isinstance(effect, Compute)]
     for request, is_ready in zip(requests, (False, True), strict=True):
         hospital.handle_contribution(request, [0])
-        assert bool(hospital.job.get_ready_task_id(script.now)) == is_ready
+        sent = [effect.message for effect in hospital.poll() if isinstance(effect, Send)]
+        assert any(isinstance(message, Status) and message.is_ready for message in sent) == is_ready

@@ -11,6 +11,7 @@ from padsum.protocol.leader.health import (
     FIRST_SUSPENSION_S,
     LINK_FAILURE_LIMIT,
     HospitalHealth,
+    JobHealth,
     RoundObservations,
 )
 from padsum.protocol.leader.pad_sets import PadSet
@@ -108,7 +109,7 @@ def run_search(health, is_wrong, round_count, is_statistic_round=False):
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 @pytest.mark.parametrize("faulty_ids", [{0}, {11}, {23}, {3, 14}, {0, 1}, {7, 22}])
 def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_probability):
-    health, generator = HospitalHealth(), random.Random(min(faulty_ids))
+    health, generator = JobHealth(HospitalHealth()), random.Random(min(faulty_ids))
     rounds = run_search(health, lambda ids: any(generator.random() < fault_probability for _ in ids & faulty_ids), 1500)
     assert health.hospital_penalties.keys() == faulty_ids
     assert rounds[-1] == (set(HOSPITAL_IDS) - faulty_ids, False)
@@ -116,7 +117,7 @@ def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_pro
 
 @pytest.mark.parametrize("faulty_id", range(0, 24, 4))
 def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_rounds(faulty_id):
-    health, generator, outcomes = HospitalHealth(), random.Random(faulty_id), []
+    health, generator, outcomes = JobHealth(HospitalHealth()), random.Random(faulty_id), []
 
     def is_wrong(member_ids):
         outcomes.append(faulty_id in member_ids and generator.random() < 0.05)
@@ -128,7 +129,7 @@ def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_ro
 
 
 def test_hospital_that_spoils_every_twentieth_round_is_found_among_40():
-    search, suspended_ids = HospitalHealth().suspects, []
+    search, suspended_ids = JobHealth(HospitalHealth()).suspects, []
     for round_id in range(1, 1601):
         draw = search.draw_exclusions(round_id, range(40), 28)
         is_included = draw is None or 3 not in draw.excluded_ids
@@ -138,7 +139,7 @@ def test_hospital_that_spoils_every_twentieth_round_is_found_among_40():
 
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(fault_probability):
-    health, generator = HospitalHealth(), random.Random(0)
+    health, generator = JobHealth(HospitalHealth()), random.Random(0)
     rounds = run_search(health, lambda _: generator.random() < fault_probability, 1000)
     assert not health.hospital_penalties
     assert all(is_probe == (fault_probability == 1) for _, is_probe in rounds[-500:])
@@ -146,24 +147,24 @@ def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(
 
 def test_one_wrong_sum_costs_a_few_rounds():
     outcomes = iter([True])
-    rounds = run_search(HospitalHealth(), lambda _: next(outcomes, False), 60)
+    rounds = run_search(JobHealth(HospitalHealth()), lambda _: next(outcomes, False), 60)
     assert sum(is_probe for _, is_probe in rounds) <= 6
     assert rounds[-1] == (set(HOSPITAL_IDS), False)
 
 
 def test_exclusions_end_after_two_wrong_sums_without_a_cause():
     outcomes = iter([True, *[False] * 98, True])
-    rounds = run_search(HospitalHealth(), lambda _: next(outcomes, False), 300)
+    rounds = run_search(JobHealth(HospitalHealth()), lambda _: next(outcomes, False), 300)
     assert rounds[-50:] == [(set(HOSPITAL_IDS), False)] * 50
 
 
 @pytest.mark.parametrize("faulty_ids", [{0}, {11}, {3, 14}])
 def test_statistic_round_is_a_probe_until_it_has_every_healthy_hospital_and_no_other(faulty_ids):
-    _, *rounds = run_search(HospitalHealth(), faulty_ids.intersection, 300, is_statistic_round=True)
+    _, *rounds = run_search(JobHealth(HospitalHealth()), faulty_ids.intersection, 300, is_statistic_round=True)
     assert next(member_ids for member_ids, is_probe in rounds if not is_probe) == set(HOSPITAL_IDS) - faulty_ids
 
 
 def test_wrong_sums_that_no_hospital_causes_do_not_stop_a_statistic_round():
     generator = random.Random(0)
-    rounds = run_search(HospitalHealth(), lambda _: generator.random() < 0.3, 400, is_statistic_round=True)
+    rounds = run_search(JobHealth(HospitalHealth()), lambda _: generator.random() < 0.3, 400, is_statistic_round=True)
     assert not any(is_probe for _, is_probe in rounds[-100:])

@@ -1,7 +1,5 @@
 """The leader's weight limit and its search for faulty hospitals, with real hospital state machines."""
 
-from functools import partial
-
 import msgspec
 import numpy as np
 import pytest
@@ -9,7 +7,6 @@ import pytest
 from padsum.events import HospitalSuspended
 from padsum.masking.task import Task
 from padsum.protocol import log
-from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import Status
 from padsum.protocol.weights import PROBE_LIMIT
@@ -61,8 +58,8 @@ class CheckingScript(Script):
         self.model_type = model_type
         super().__init__()
         self.encoders = [SiteEncoder(self._generator, None, None) for _ in self.hospitals]
-        for hospital, encoder in zip(self.hospitals, self.encoders, strict=True):
-            hospital._create_updates = partial(Updates, encoder, 600.0)
+        for host, encoder in zip(self.hosts, self.encoders, strict=True):
+            host.encoder = encoder
 
     def save_rounds(self, count):
         """Return the weight limit and the participants of the last of `count` more rounds."""

@@ -49,9 +49,13 @@ def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStat
 def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float) -> HospitalStatus:
     session = leader.sessions.get_session(member.member_id)
     report = leader.job.subscriptions.get_status(member.member_id)
-    penalty = leader.health.hospital_penalties.get(member.member_id)
-    abstention = leader.sessions.abstentions.get(member.member_id)
-    shortfall = leader.sessions.policy_shortfalls.get(member.member_id)
+    penalty = leader.job.health.get_penalty(member.member_id)
+    abstention = leader.sessions.abstentions.get(member.member_id) or leader.job.subscriptions.abstentions.get(
+        member.member_id
+    )
+    budget = leader.sessions.budgets.get(member.member_id)
+    refusal = leader.job.subscriptions.refusals.get(member.member_id)
+    shortfall = leader.job.policy_shortfalls.get(member.member_id)
     is_finished = leader.job.history is None or leader.job.history.model.is_finished
     has_ended = is_finished or leader.state.job.status == "stopped"
     if leader.state.job.status == "stopped" and abstention in ("refused", "awaiting approval"):
@@ -67,6 +71,8 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         state = "silent"
     elif abstention is not None:
         state = abstention
+    elif report is None and session.is_accepted and (has_ended or not leader.state.job.has_member(member.member_id)):
+        state = "idle"
     elif report is None or not is_live:
         state = "catching up"
     elif report.is_ready:
@@ -77,6 +83,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         shortfall and f"its policy is stricter: {shortfall}",
         penalty and penalty.reason,
         report and report.problem,
+        refusal and refusal.problem,
     ]
     if (
         report
@@ -104,9 +111,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
         missed_round_count=leader.state.job.count_missed_rounds(member.member_id),
-        remaining_epsilon=None
-        if report is None
-        else interpolate_epsilon(report.budget.remaining_cost, report.budget.delta),
+        remaining_epsilon=None if budget is None else interpolate_epsilon(budget.remaining_cost, budget.delta),
     )
 
 

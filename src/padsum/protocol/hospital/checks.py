@@ -6,6 +6,7 @@ from msgspec import UNSET
 
 from padsum.masking.policy import Policy
 from padsum.masking.scheme import Groups, Scheme, Skips
+from padsum.protocol.aggregate import MAX_VALUE_COUNT
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.model import Model
@@ -15,8 +16,11 @@ from padsum.protocol.roster import Roster
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 
-def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) -> None:
-    """The scheme's constructor checks the rest: duplicate holders, and the stripe count that it derives itself."""
+def check_holder_plan(plan: RoundPlan, policy: Policy, roster: Roster) -> None:
+    """Make the checks of every member, which need no model.
+
+    The scheme's constructor checks the rest: duplicate holders, and the stripe count that it derives itself.
+    """
     if shortfall := plan.policy.find_shortfall(policy):
         raise ProtocolError(shortfall)
     layout = plan.layout
@@ -30,6 +34,20 @@ def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) ->
         raise ProtocolError(
             f"contributor_count={len(layout.contributor_ids)} is below min_participants={plan.policy.min_participants}"
         )
+    if not 0 < plan.timeout_s <= MAX_ROUND_TIMEOUT_S:
+        raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
+    if not 1 <= plan.task.length <= MAX_VALUE_COUNT or plan.task.bound < 1:
+        raise ProtocolError(
+            f"the task's length={plan.task.length} is not between 1 and {MAX_VALUE_COUNT}, "
+            f"or its bound={plan.task.bound} is not positive"
+        )
+
+
+def check_contributor_plan(plan: RoundPlan, roster: Roster, model: Model) -> None:
+    """Make the further checks of a hospital that has the job's model. No update is masked without them."""
+    cohort_ids = roster.hospital_ids if model.cohort_ids is None else roster.hospital_ids & model.cohort_ids
+    if outsider_ids := set(plan.layout.contributor_ids) - cohort_ids:
+        raise ProtocolError(f"contributor_ids={sorted(outsider_ids)} are not in the job's signed cohort")
     if plan.model_digest != model.digest or plan.task.widen() != model.task:
         raise ProtocolError(
             f"the plan's model_digest={plan.model_digest.hex()[:16]} or task is not this hospital's current one"
@@ -37,14 +55,12 @@ def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) ->
     # Each hospital would derive a step from the model that it has at the time of masking, which the leader can change.
     if not plan.encoding:
         raise ProtocolError("the plan has no encoding")
-    if plan.site_count != (site_count := len(roster.hospitals) if model.is_release(plan.encoding) else UNSET):
+    if plan.site_count != (site_count := len(cohort_ids) if model.is_release(plan.encoding) else UNSET):
         raise ProtocolError(f"the plan's site_count={plan.site_count} is not this hospital's {site_count}")
     if site_count and plan.policy.min_participants < get_min_release_size(site_count, plan.policy.collusion_threshold):
         raise ProtocolError(
             f"min_participants={plan.policy.min_participants} is too low for a release with site_count={site_count}"
         )
-    if not 0 < plan.timeout_s <= MAX_ROUND_TIMEOUT_S:
-        raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
 
 
 def check_list(participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan, scheme: Scheme, skips: Skips) -> None:

@@ -8,7 +8,7 @@ import msgspec
 from padsum.events import Event
 from padsum.masking.task import IntegerVector
 from padsum.protocol.log import Entry, ModelVersion
-from padsum.protocol.messages import HospitalMessage
+from padsum.protocol.messages import HospitalMessage, JobAccepted, JobOffer
 from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 
@@ -33,13 +33,14 @@ class Send:
     """Send to `coordinator_id`, or by default to the leader.
 
     No byte may leave from `expires_at` on, when the first pad in the message expires. An Upload has the `model` for
-    whose job it was masked.
+    whose job it was masked. Only messages with the same `job_id` must stay in order.
     """
 
     message: HospitalMessage
     coordinator_id: int | None = None
     expires_at: float = math.inf
     model: Model | None = None
+    job_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -121,6 +122,28 @@ class Compute:
 
 
 @dataclass(frozen=True)
+class ObserveOffer:
+    """The latest description of a job to which the hospital has no subscription."""
+
+    offer: JobOffer
+
+
+@dataclass(frozen=True)
+class ObserveModel:
+    """Follows each version of a subscribed job, and each JobAccepted."""
+
+    model: Model
+    acceptance: JobAccepted
+
+
+@dataclass(frozen=True)
+class RemoveJob:
+    """The job has ended, or its cohort no longer has this hospital. Its durable version stays."""
+
+    job_id: str
+
+
+@dataclass(frozen=True)
 class InstallRoster:
     signed_roster: SignedRoster
 
@@ -136,5 +159,8 @@ Effect = (
     | VoidPads
     | ReportStock
     | Compute
+    | ObserveOffer
+    | ObserveModel
+    | RemoveJob
     | InstallRoster
 )

@@ -3,25 +3,28 @@
 Feed it inputs through the `handle_*` methods. After any of them, and at `deadline`, call `poll` and carry out the
 returned effects in order.
 
-It owns what all jobs share: the session, the roster, the replay window, the rounds and the stock reports. Each job has
-a JobParticipant.
+It owns what all jobs share: the session, the roster, the replay window, the rounds and the stock reports. Each
+offered job has a JobParticipant, which is polled only after an input of its own or at its own deadline.
 """
 
+import itertools
 import math
 import statistics
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field, replace
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from msgspec import structs
 
 from padsum.errors import PadsumError
-from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
-from padsum.legacy.log_state import UNNAMED_JOB_ID
+from padsum.events import JobDataReceived, MessageRefused, PlanAccepted, UpdateMasked
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
 from padsum.protocol.assignments import verify_boot_nonce
+from padsum.protocol.costs import SiteCosts
+from padsum.protocol.deadlines import DeadlineQueue
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
-from padsum.protocol.hospital.checks import check_plan
+from padsum.protocol.hospital.checks import check_contributor_plan, check_holder_plan
 from padsum.protocol.hospital.effects import (
     Compute,
     DrawPads,
@@ -32,32 +35,43 @@ from padsum.protocol.hospital.effects import (
     Persist,
     RecordEvent,
     RecordRelease,
+    RemoveJob,
     ReportStock,
     Send,
     VoidPads,
 )
+from padsum.protocol.hospital.host import JobHost
 from padsum.protocol.hospital.participant import JobParticipant
 from padsum.protocol.hospital.replay_window import ReplayWindow
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
+from padsum.protocol.hospital.round_table import ActiveRound, RoundTable
 from padsum.protocol.hospital.session import LeaderSession
 from padsum.protocol.hospital.stock_reporter import StockReporter
-from padsum.protocol.hospital.updates import Updates
-from padsum.protocol.hospital.versions import CatchUp, DurableRecord, Versions
+from padsum.protocol.hospital.subscription import JobSubscription
+from padsum.protocol.hospital.versions import DurableRecord, Versions
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
-    Abstention,
+    MAX_JOB_COUNT,
     Beacon,
     CoordinatorMessage,
+    CostsChanged,
     Hello,
+    HolderProbe,
+    JobAccepted,
+    JobOffer,
+    JobRemoved,
+    LeaderJobMessage,
+    LogHead,
     ModelSnapshot,
     Publish,
     Resend,
     RosterOffer,
     SessionAccepted,
+    SessionIntervals,
+    SiteStatus,
     StockLifetime,
     Witness,
 )
-from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.protocol.round_messages import (
     Abandon,
@@ -91,18 +105,7 @@ class HospitalIdentity:
     has_higher_peers: Callable[[Roster], bool] = lambda _: True
     # Whether a link has buffered key, which each new session destroys.
     buffers_key: bool = False
-    import_id: str = ""
     former_hospital_ids: tuple[int, ...] = ()
-
-
-@dataclass
-class _ActiveRound:
-    """`model` is the plan's. `sent_messages` are those that a reconnection may have lost."""
-
-    content: HospitalRound
-    model: Model
-    masking_event: UpdateMasked | None = None
-    sent_messages: list[Send] = field(default_factory=list)
 
 
 class Hospital:
@@ -111,62 +114,65 @@ class Hospital:
         identity: HospitalIdentity,
         signed_roster: SignedRoster,
         durable_state: DurableState,
-        load_model: Callable[[Any], Model],
-        create_updates: Callable[[], Updates],
+        host: JobHost,
         clock: Callable[[], float],
-        get_abstention: Callable[[Model | None], Abstention | None] = lambda _: None,
     ) -> None:
         self.session = LeaderSession()
         self.roster = signed_roster.roster
-        self._signed_roster = signed_roster
+        self.acceptance: SessionAccepted | None = None
+        # By job ID: those that a leader has offered.
+        self.jobs: dict[str, JobParticipant] = {}
         self.deadline = math.inf
+        self._signed_roster = signed_roster
         self._identity = identity
-        # The job of the last process, for a Witness: a restarted hospital has no model until a leader accepts it.
-        self.stored_job_id = ""
         self._durable = DurableRecord(durable_state)
-        self._catch_up = CatchUp()
-        self._load_model = load_model
-        self._create_updates = create_updates
+        self._host = host
         self._clock = clock
         self._backlog = Backlog()
-        self._get_abstention = get_abstention
         self._effects: list[Effect] = []
-        self.acceptance: SessionAccepted | None = None
         self._replay_window = ReplayWindow()
-        self._rounds: dict[int, _ActiveRound] = {}
+        self._rounds = RoundTable()
         self._stock = StockReporter()
-        # By job ID. Until a leader names a job, there is one without a model.
-        self.jobs = {UNNAMED_JOB_ID: self._create_job(UNNAMED_JOB_ID, is_confirmed=False)}
+        self._job_deadlines = DeadlineQueue[str]()
+        self._subscription_numbers = itertools.count(1)
+        self._job_costs: dict[str, SiteCosts] = {}
+        self._audited_job_ids: set[str] = set()
+        self._sent_status: SiteStatus | None = None
+        # When the leader's last message arrived.
+        self._heard_at = -math.inf
 
-    @property
-    def job(self) -> JobParticipant:
-        """The only job. The leader's messages name none, and so belong to this one."""
-        [job] = self.jobs.values()
-        return job
+    def is_subscribed(self, job_id: str) -> bool:
+        return job_id in self.jobs and self.jobs[job_id].subscription.is_accepted
 
     def handle_message(self, coordinator_id: int, message: CoordinatorMessage) -> None:
+        session = self.session
+        if isinstance(message, Publish | ModelSnapshot) and message.job_id not in self._audited_job_ids:
+            self._audited_job_ids.update(self.jobs.keys() & {message.job_id})
+            self._effects.append(RecordEvent(JobDataReceived(truncate_text(message.job_id))))
         if isinstance(message, Beacon):
             self._handle_beacon(coordinator_id, message)
-        elif coordinator_id != self.session.leader_id:
-            return
-        elif isinstance(message, ModelSnapshot) or (isinstance(message, Publish) and not self.session.is_accepted):
-            self._catch_up.add_message(message)
-        elif self.session.is_accepted or isinstance(message, SessionAccepted):
+        elif coordinator_id == session.leader_id and (session.is_accepted or isinstance(message, SessionAccepted)):
+            self._expire_rounds()
+            job_id = self._find_job_id(message)
             try:
-                self._handle_leader_message(message)
-                self.job.updates.model_current_at = self._backlog.get_arrival_time(self._clock())
+                self._handle_leader_message(job_id, message)
+                self._heard_at = self._backlog.get_arrival_time(self._clock())
             except PadsumError as error:
-                round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
-                self.refuse_message(coordinator_id, round_id, error)
-                if round_id is not None:
-                    self._effects.append(Send(Decline(round_id, truncate_text(error), is_holding=False)))
-                else:
-                    # This hospital and the leader disagree on the model; a new session resolves that.
-                    self.session.end_session()
+                self._handle_invalid_message(coordinator_id, job_id, message, error)
+            self._wake_jobs([job_id])
 
     def build_witness(self) -> Witness:
-        model = self.job.model
-        return Witness(self._durable.state.witness, self.stored_job_id if model is None else model.task.task_id)
+        state = self._durable.state
+        job_ids = sorted(filter(None, state.versions), key=lambda job_id: state.versions[job_id].position)
+        return Witness(state.witness, tuple(job_ids[-MAX_JOB_COUNT:]))
+
+    def recheck_jobs(self) -> None:
+        """Call this when the site's decisions, data sets, trainers or trust have changed."""
+        for job in self.jobs.values():
+            if job.model is not None:
+                job.updates.check_job(job.model)
+        self._wake_jobs(self.jobs)
+        self._report_site()
 
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(
@@ -181,11 +187,14 @@ class Hospital:
     def handle_disconnect(self, coordinator_id: int) -> None:
         """Active rounds are kept, because a new session or a new leader can finish them without new key."""
         self.session.handle_disconnect(coordinator_id)
+        if self.session.leader_id is None:
+            self._end_subscriptions()
 
     def handle_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> None:
         if pads:
             self._effects.append(record_pad_receipt(request, pads))
-        round_ = self._get_round(request.round_id)
+        self._expire_rounds()
+        round_ = self._rounds.get_round(request.round_id)
         if round_ is None:
             self._effects += destroy_pads(request.round_id, list(pads.values()))
             if isinstance(request, DrawPads):
@@ -193,44 +202,71 @@ class Hospital:
             return
         try:
             if isinstance(request, DrawPads):
+                self._wake_jobs([round_.job_id])
                 self._add_round_effects(round_, self._upload_update(round_, pads))
             else:
                 self._add_round_effects(round_, round_.content.handle_fetched_pads(request, pads))
-                self._effects += round_.content.compute_response()
+                self._add_round_effects(round_, round_.content.compute_response())
         except PadsumError as error:
             decline = Decline(request.round_id, truncate_text(error), is_holding=False)
             if isinstance(request, DrawPads):
                 self._effects += destroy_pads(request.round_id, list(pads.values()))
                 failed_peer_ids = tuple(peer_id for peer_id in request.peer_ids if peer_id not in pads)
                 decline = Decline(request.round_id, decline.reason, True, failed_peer_ids)
-            self._effects.append(Send(decline))
+            self._add_round_effects(round_, [Send(decline)])
 
     def handle_contribution(self, request: Compute, result: object) -> None:
-        """`result` is the contribution, or the PadsumError that prevented it. That of a replaced job is dropped."""
-        for job in self.jobs.values():
-            if job.computation is request:
-                job.updates.handle_contribution(result, self._clock())
+        """`result` is the contribution, or the PadsumError that prevented it. That of a removed job is dropped."""
+        if (job := self.jobs.get(request.model.job_id)) and job.computation is request:
+            job.computation = None
+            job.updates.handle_contribution(result, self._clock())
+            self._wake_jobs([job.job_id])
 
     def handle_stock(self, request: ReportStock, stock: LinkStock) -> None:
+        if not self._stock.has_reported and self._identity.buffers_key:
+            self._wake_jobs(self.jobs)
         if self._stock.finish_read():
             self._effects.append(Send(build_stock_report(request.drawn_round_ids, request.roster_version, stock)))
 
     def poll(self) -> list[Effect]:
         """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""
-        self._backlog.get_arrival_time(now := self._clock())
-        self._discard_rounds()
-        self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
-        for job in self.jobs.values():
-            if computation := job.start_training(self.session.leader_id is not None, now):
-                # Training needs no fsync, so it starts ahead of one.
-                self._effects.insert(0, computation)
-            self.deadline = min(self.deadline, job.get_deadline(now))
-            if self.session.is_accepted:
-                self._effects += job.report_readiness(self._can_draw(job), now)
+        # While it reads a backlog, the hospital may be unable to offer its updates.
+        if has_backlog := self._backlog.get_arrival_time(now := self._clock()) < now:
+            self._wake_jobs(self.jobs)
+        self._expire_rounds()
+        for job_id in self._job_deadlines.pop_due_keys(now):
+            self._poll_job(self.jobs[job_id], now)
+        self.deadline = min(self._rounds.deadline, self._job_deadlines.deadline)
+        if has_backlog:
+            self._wake_jobs(self.jobs)
         if self.acceptance is not None and self.session.is_accepted:
             self._report_stock(self.acceptance, now)
         effects, self._effects = self._effects, []
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
+
+    def _poll_job(self, job: JobParticipant, now: float) -> None:
+        self._date_model(job)
+        if computation := job.start_training(self.session.leader_id is not None, now):
+            # Training needs no fsync, so it starts ahead of one.
+            self._effects.insert(0, computation)
+        if self.session.is_accepted:
+            self._add_effects(job.job_id, job.update_subscription(self._can_draw(job), now))
+        if job.subscription.is_accepted:
+            self._add_effects(job.job_id, job.report_readiness(self._can_draw(job), now))
+        self._job_deadlines.set_deadline(job.job_id, job.get_deadline(now))
+
+    def _date_model(self, job: JobParticipant) -> None:
+        if job.subscription.is_accepted:
+            job.updates.model_current_at = self._heard_at
+
+    def _wake_jobs(self, job_ids: Iterable[str]) -> None:
+        """Have the next poll look at those of `job_ids` that have a JobParticipant."""
+        for job_id in job_ids:
+            if job_id in self.jobs:
+                self._job_deadlines.set_deadline(job_id, -math.inf)
+
+    def _add_effects(self, job_id: str, effects: Iterable[Effect]) -> None:
+        self._effects += [_set_job_id(effect, job_id) for effect in effects]
 
     def _address_effect(self, effect: Effect) -> Effect | None:
         if isinstance(effect, Persist | RecordRelease):
@@ -242,51 +278,110 @@ class Hospital:
             return replace(effect, coordinator_id=self.session.leader_id) if self.session.is_accepted else None
         return effect
 
-    def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
-        if self.session.handle_beacon(coordinator_id, beacon, self._clock()):
-            self._backlog.end_backlog(self._clock())
-            self._effects.append(Send(witness := self.build_witness(), coordinator_id))
-            job, model = self.job, self.job.model
-            ready_task_id = job.get_ready_task_id(self._clock()) if self._can_draw(job) else ""
-            hello = Hello(
-                term=self.session.term,
-                boot_nonce=self._identity.boot_nonce,
-                is_confirmed=job.versions.is_confirmed,
-                roster_version=self.roster.version,
-                model_digest=b"" if model is None else model.digest,
-                session_number=self.session.session_number,
-                round_ids=tuple(self._rounds),
-                key_lifetime_s=statistics.median_low(self._identity.key_lifetimes_s),
-                min_key_lifetime_s=min(self._identity.key_lifetimes_s),
-                ready_task_id=ready_task_id,
-                witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
-                policy=self._identity.policy,
-                planned_key_bytes=job.count_planned_key(),
-                import_id=self._identity.import_id,
-                former_hospital_ids=self._identity.former_hospital_ids,
-            )
-            self._effects.append(Send(hello, coordinator_id))
+    def _end_subscriptions(self) -> None:
+        for job in self.jobs.values():
+            self._date_model(job)
+            job.subscription.end()
+        self._wake_jobs(self.jobs)
 
-    def _handle_leader_message(self, message: CoordinatorMessage) -> None:
+    def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
+        session, identity, now = self.session, self._identity, self._clock()
+        previous = session.leader_id, session.session_number
+        is_hello_due = session.handle_beacon(coordinator_id, beacon, now)
+        if previous != (session.leader_id, session.session_number):
+            self._end_subscriptions()
+        if not is_hello_due:
+            return
+        self._backlog.end_backlog(now)
+        self._effects.append(Send(witness := self.build_witness(), coordinator_id))
+        # The leader answers the first copy that arrives, so all must start the same subscriptions.
+        if session.hello is None:
+            jobs = (job for job in self.jobs.values() if job.needs_subscription(now))
+            subscriptions = tuple(job.start_subscription(self._can_draw(job), now) for job in jobs)
+        else:
+            subscriptions = tuple(structs.replace(item, ready_task_id="") for item in session.hello.subscriptions)
+        session.hello = Hello(
+            term=session.term,
+            boot_nonce=identity.boot_nonce,
+            is_confirmed=session.is_confirmed,
+            roster_version=self.roster.version,
+            subscriptions=subscriptions,
+            session_number=session.session_number,
+            round_ids=self._rounds.round_ids,
+            key_lifetime_s=statistics.median_low(identity.key_lifetimes_s),
+            min_key_lifetime_s=min(identity.key_lifetimes_s),
+            witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
+            policy=identity.policy,
+            former_hospital_ids=identity.former_hospital_ids,
+            abstention=self._host.get_abstention(None),
+        )
+        self._effects.append(Send(session.hello, coordinator_id))
+
+    def _find_job_id(self, message: CoordinatorMessage) -> str:
+        """Return an empty string for a message of the session, or of an unknown round."""
+        if isinstance(message, Resend | LeaderRoundMessage):
+            return round_.job_id if (round_ := self._rounds.get_round(message.round_id)) else ""
+        if isinstance(message, Open):
+            return message.plan.job_id
+        return message.job_id if isinstance(message, LeaderJobMessage) else ""
+
+    def _handle_invalid_message(
+        self, coordinator_id: int, job_id: str, message: CoordinatorMessage, error: PadsumError
+    ) -> None:
+        """An error ends no more than its own round, subscription or session."""
+        round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
+        self.refuse_message(coordinator_id, round_id, error)
+        if round_id is not None:
+            self._add_effects(job_id, [Send(Decline(round_id, truncate_text(error), is_holding=False))])
+        elif job_id in self.jobs:
+            self.jobs[job_id].subscription.handle_failure(truncate_text(error), self._clock())
+        elif isinstance(message, SessionAccepted):
+            self.session.end_session()
+            self._end_subscriptions()
+
+    def _handle_leader_message(self, job_id: str, message: CoordinatorMessage) -> None:
+        job = self.jobs.get(job_id)
         match message:
+            case Manifests() | Close() | Unmask():
+                self._handle_round_message(message)
+            case Open():
+                self._handle_plan(message)
+            case Resend(round_id, needs_upload) if round_ := self._rounds.get_round(round_id):
+                sends = (item for item in round_.sent_messages if needs_upload or not isinstance(item.message, Upload))
+                self._add_effects(job_id, sends)
+            case Publish():
+                self._handle_publish(job, message)
+            case LogHead(entry):
+                if isinstance(body := entry.body, RoundSaved):
+                    self._check_saved_list(body)
+                    self._end_round(body.job_id, body.round_id)
+                self._effects.append(self._durable.persist_witness(entry))
+            case Abandon(round_id):
+                self._end_round(job_id, round_id)
+                # The round may have been lost with a key server, so the leader waits for new reports.
+                self._stock.request_report()
+            case HolderProbe():
+                self._add_effects(job_id, [Send(message)])
             case SessionAccepted():
                 self._handle_acceptance(message)
             case StockLifetime(lifetime_s):
                 self._stock.request_report(lifetime_s)
-            case Open():
-                self._handle_plan(self.job, message)
-            case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
-                messages = round_.sent_messages
-                self._effects += [item for item in messages if needs_upload or not isinstance(item.message, Upload)]
-            case Manifests() | Close() | Unmask():
-                self._handle_round_message(message)
-            case Publish():
-                self._handle_publish(self.job, message)
-            case Abandon(round_id):
-                self.job.end_rounds(round_id, included_round_id=0)
-                self._stock.record_draws([round_id])
-                # The round may have been lost with a key server, so the leader waits for new reports.
+            case SessionIntervals() if self.acceptance is not None:
+                self.acceptance = structs.replace(self.acceptance, **structs.asdict(message))
                 self._stock.request_report()
+            case CostsChanged(_, costs):
+                self._job_costs[job_id] = costs
+                self._host.synchronize_costs(self._job_costs)
+                self._report_site()
+            case JobOffer():
+                self._effects += (job or self._add_job(job_id)).handle_offer(message)
+            case ModelSnapshot() if job and job.subscription.number is not None:
+                job.subscription.catch_up.add_message(message)
+            case JobAccepted() if job and job.subscription.number == message.subscription_number:
+                has_ended = self._job_costs.get(job_id, SiteCosts()).state != "open"
+                self._effects += job.handle_acceptance(message, has_ended)
+            case JobRemoved() if job:
+                self._remove_job(job_id)
 
     def _adopt_roster(self, offered: SignedRoster) -> bool:
         if is_newer := check_successor(self._signed_roster, offered, self._identity.authority_public_key):
@@ -299,58 +394,87 @@ class Hospital:
             self._adopt_roster(acceptance.signed_roster)
         if acceptance.roster_version is not None and acceptance.roster_version < self.roster.version:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.session.leader_id))
-        catch_up, self._catch_up = self._catch_up, CatchUp()
-        self.job.versions.check_version(acceptance.version)
-        model = catch_up.build_model(acceptance, self.job.model, self._load_model)
-        if model is not None and model.job_id not in self.jobs:
-            self.job.end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
-            self.jobs = {model.job_id: self._create_job(model.job_id, self.job.versions.is_confirmed)}
-        self._effects += self.job.handle_acceptance(acceptance, model, catch_up.snapshot is not None)
-        if acceptance.witness_entry is not None:
-            self._effects.append(self._durable.persist_witness(acceptance.witness_entry))
+        self._durable.check_log(acceptance.version_position)
+        self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
+        self._job_costs = dict(acceptance.job_costs)
+        self._host.synchronize_costs(self._job_costs)
+        for job_id in sorted(self.jobs.keys() - acceptance.job_ids):
+            self._remove_job(job_id)
+        for entry in filter(None, (acceptance.witness_entry, acceptance.head_entry)):
+            self._effects.append(self._durable.persist_witness(entry))
         if not self.session.is_accepted:
             self._stock.start_session()
         self._stock.request_report(acceptance.stock_lifetime_s)
-        self.acceptance = acceptance
+        self.acceptance, self._sent_status = acceptance, None
         self.session.handle_acceptance()
+        self._wake_jobs(self.jobs)
 
-    def _create_job(self, job_id: str, is_confirmed: bool) -> JobParticipant:
-        """A job replaces its predecessor, so its versions follow those of all earlier jobs."""
-        versions = Versions(job_id, self._durable, self._durable.state.version, is_confirmed)
-        return JobParticipant(versions, self._create_updates(), self._backlog, self._get_abstention)
+    def _add_job(self, job_id: str) -> JobParticipant:
+        if len(self.jobs) >= MAX_JOB_COUNT:
+            raise ProtocolError(f"this hospital has already been offered MAX_JOB_COUNT={MAX_JOB_COUNT} jobs")
+        versions, subscription = Versions(job_id, self._durable), JobSubscription(self._subscription_numbers)
+        job = self.jobs[job_id] = JobParticipant(versions, subscription, self._rounds, self._backlog, self._host)
+        return job
 
-    def _handle_publish(self, job: JobParticipant, step: Publish) -> None:
+    def _remove_job(self, job_id: str) -> None:
+        self._effects += self._rounds.remove_rounds(self._rounds.get_round_ids(job_id))
+        del self.jobs[job_id]
+        self._audited_job_ids.discard(job_id)
+        self._job_deadlines.set_deadline(job_id, math.inf)
+        self._effects.append(RemoveJob(job_id))
+
+    def _handle_publish(self, job: JobParticipant | None, step: Publish) -> None:
         body = step.entry.body
         if not isinstance(body, RoundSaved):
             raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
-        if body.round_id in self._rounds:
-            self._rounds[body.round_id].content.check_saved_list(body.participant_ids)
-        self._effects += job.handle_publish(step, body, self._identity.hospital_id in body.participant_ids)
-        self._stock.record_draws([body.round_id])
-
-    def _handle_plan(self, job: JobParticipant, message: Open) -> None:
-        identity, model, plan, assignment = self._identity, job.model, message.plan, message.assignment
-        job.observe_plan(plan.round_id)
-        if (active := self._get_round(plan.round_id)) and active.content.plan.plan_hash == plan.plan_hash:
+        if job is not None and job.subscription.is_accepted:
+            self._stock.record_draws([body.round_id])
+            self._check_saved_list(body)
+            self._effects += job.handle_publish(step, body, self._identity.hospital_id in body.participant_ids)
             return
-        job.versions.check_round_id(plan.round_id)
-        if model is None:
-            raise ProtocolError("a plan arrived before any model")
-        if job.abstention == "left":
+        # It is a step of a catch-up, or was sent before the leader knew that the subscription had ended.
+        self._end_round(body.job_id, body.round_id)
+        if job is not None and job.subscription.number is not None:
+            job.subscription.catch_up.add_message(step)
+
+    def _check_saved_list(self, body: RoundSaved) -> None:
+        if round_ := self._rounds.get_round(body.round_id):
+            round_.content.check_saved_list(body.participant_ids)
+
+    def _end_round(self, job_id: str, round_id: int) -> None:
+        """End a round that gives this hospital no model version."""
+        self._stock.record_draws([round_id])
+        if self.is_subscribed(job_id):
+            self._effects += self.jobs[job_id].end_rounds(round_id, included_round_id=0)
+        else:
+            self._effects += self._rounds.end_rounds(job_id, round_id)
+
+    def _handle_plan(self, message: Open) -> None:
+        identity, plan, assignment = self._identity, message.plan, message.assignment
+        job = self.jobs[plan.job_id] if self.is_subscribed(plan.job_id) else None
+        if job is not None:
+            job.observe_plan(plan.round_id)
+        if (known := self._rounds.get_round(plan.round_id)) and known.content.plan.plan_hash == plan.plan_hash:
+            return
+        self._durable.check_round_id(plan.job_id, plan.round_id)
+        if self._host.get_abstention(None) == "left":
             raise ProtocolError("this hospital has left the federation")
-        check_plan(plan, identity.policy, self.roster, model)
+        check_holder_plan(plan, identity.policy, self.roster)
+        if (model := None if job is None else job.model) is not None:
+            check_contributor_plan(plan, self.roster, model)
         verify_boot_nonce(
             plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof, assignment.skipped_ids
         )
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
         if is_contributor := identity.hospital_id in plan.layout.contributor_ids:
             round_.check_skips(assignment.skipped_ids)
+        self._rounds.check_capacity(active := ActiveRound(round_, model))
         self._replay_window.accept_id(plan.round_id)
         # A job opens a round only after the uploads of its previous one.
-        self._stock.record_draws(job.round_ids)
-        self._rounds[plan.round_id] = _ActiveRound(round_, model)
-        job.add_round(plan, message.is_pipelined)
-        self._discard_rounds()
+        self._stock.record_draws(self._rounds.get_round_ids(plan.job_id))
+        self._effects += self._rounds.add_round(active)
+        if job is not None:
+            job.record_plan(plan, message.is_pipelined)
         layout, policy = plan.layout, plan.policy
         event = PlanAccepted(
             plan.round_id,
@@ -362,71 +486,70 @@ class Hospital:
             layout.spare_count,
             layout.skip_limit,
             prime=round_.prime,
+            job_id=plan.job_id,
         )
         self._effects.append(RecordEvent(event))
         if is_contributor:
             try:
-                self._effects.append(self._claim_update(job, self._rounds[plan.round_id], assignment.skipped_ids))
+                self._effects.append(self._claim_update(job, active, assignment.skipped_ids))
             except PadsumError as error:
-                self._effects.append(Send(Decline(plan.round_id, truncate_text(error), is_holding=True)))
+                self._add_round_effects(active, [Send(Decline(plan.round_id, truncate_text(error), is_holding=True))])
 
-    def _claim_update(self, job: JobParticipant, round_: _ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
+    def _claim_update(self, job: JobParticipant | None, round_: ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
         plan = round_.content.plan
-        update, vector = job.take_update(plan, self._is_drawing(job), self._clock())
+        if job is None:
+            raise ProtocolError(f"this hospital has no subscription to job_id={plan.job_id}")
+        update, vector = job.take_update(plan, self._clock())
         round_.masking_event = UpdateMasked(plan.round_id, update.update_id, update.base_round_id, skipped_ids)
         return round_.content.request_pads(vector, skipped_ids)
 
-    def _upload_update(self, round_: _ActiveRound, pads: Mapping[int, Pad]) -> list[Effect]:
-        if abstention := self._get_abstention(round_.model):
+    def _upload_update(self, round_: ActiveRound, pads: Mapping[int, Pad]) -> list[Effect]:
+        if abstention := self._host.get_abstention(round_.model):
             raise ProtocolError(f"this hospital sends no update: {abstention}")
-        assert round_.masking_event is not None
+        assert round_.masking_event is not None and round_.model is not None
         return [RecordEvent(round_.masking_event), *round_.content.mask_update(pads, round_.model)]
 
-    def _add_round_effects(self, round_: _ActiveRound, effects: list[Effect]) -> None:
+    def _add_round_effects(self, round_: ActiveRound, effects: list[Effect]) -> None:
         sends = (effect for effect in effects if isinstance(effect, Send))
         round_.sent_messages += [send for send in sends if isinstance(send.message, Upload | Acknowledge)]
-        self._effects += effects
+        self._add_effects(round_.job_id, effects)
 
     def _handle_round_message(self, message: LeaderRoundMessage) -> None:
-        round_ = self._get_round(message.round_id)
+        round_ = self._rounds.get_round(message.round_id)
         if round_ is None:
             raise ProtocolError(f"round_id={message.round_id} is not active at this hospital")
         match message:
             case Manifests():
                 self._add_round_effects(round_, round_.content.handle_manifests(message))
             case Close():
-                self._effects += round_.content.confirm_list(message)
+                self._add_round_effects(round_, round_.content.confirm_list(message))
                 self._durable.note_witness(message.entry)
                 self._stock.record_draws([message.round_id])
                 round_.sent_messages.clear()
             case Unmask():
-                self._effects += round_.content.handle_unmask(message)
+                self._add_round_effects(round_, round_.content.handle_unmask(message))
 
-    def _get_round(self, round_id: int) -> _ActiveRound | None:
-        self._discard_rounds()
-        return self._rounds.get(round_id)
-
-    def _discard_rounds(self) -> None:
-        """Destroy the pads of the rounds that have timed out, or that their job has ended or displaced."""
-        now, ended_ids = self._clock(), set(self._rounds)
-        for job in self.jobs.values():
-            job.round_ids = [key for key in job.round_ids if now < self._rounds[key].content.timeout_at]
-            ended_ids.difference_update(job.round_ids)
-        for round_id in sorted(ended_ids):
-            self._effects += self._rounds.pop(round_id).content.end()
-
-    def _is_drawing(self, job: JobParticipant) -> bool:
-        """A failed draw costs its update's privacy budget, so a hung key server must not get several."""
-        return any(self._rounds[round_id].content.is_drawing for round_id in job.round_ids)
+    def _expire_rounds(self) -> None:
+        for round_ in self._rounds.pop_timeouts(self._clock()):
+            self._effects += self._rounds.remove_rounds([round_.content.round_id])
+            self._wake_jobs([round_.job_id])
 
     def _can_draw(self, job: JobParticipant) -> bool:
         """The leader must not plan with the buffered key of an earlier session."""
         if self._identity.buffers_key and not (self.session.is_accepted and self._stock.has_reported):
             return False
-        return not self._is_drawing(job)
+        return not self._rounds.is_drawing(job.job_id)
+
+    def _report_site(self) -> None:
+        status = SiteStatus(self._host.get_abstention(None), self._host.build_budget_report())
+        if status != self._sent_status:
+            self._sent_status = status
+            self._effects.append(Send(status))
 
     def _report_stock(self, acceptance: SessionAccepted, now: float) -> None:
         if now >= self._stock.deadline:
+            # Training threads change the budget too, so it is read as often as the stock.
+            self._report_site()
             identity = self._identity
             member_ids = self.roster.hospital_ids if identity.has_higher_peers(self.roster) else ()
             peer_ids = tuple(sorted(key for key in member_ids if key > identity.hospital_id))
@@ -434,3 +557,10 @@ class Hospital:
                 self._stock.start_read(self.roster.version, peer_ids, now + acceptance.report_interval_s)
             )
         self.deadline = min(self.deadline, self._stock.deadline)
+
+
+def _set_job_id(effect: Effect, job_id: str) -> Effect:
+    if isinstance(effect, RecordRelease):
+        dependents = (replace(item, job_id=job_id) if isinstance(item, Send) else item for item in effect.dependents)
+        return replace(effect, dependents=tuple(dependents))
+    return replace(effect, job_id=job_id) if isinstance(effect, Send) else effect

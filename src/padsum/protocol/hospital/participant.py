@@ -1,8 +1,8 @@
-"""One job at a hospital: its model, its updates, the order of its rounds, and what the leader knows of those."""
+"""One job at a member of its cohort: its subscription, its model, its updates, and what the leader knows of those."""
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Sequence
 from operator import attrgetter
 
 import msgspec
@@ -11,47 +11,38 @@ from padsum.masking.layout import build_scheme
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
-from padsum.protocol.hospital.effects import (
-    Compute,
-    Effect,
-    Send,
-)
-from padsum.protocol.hospital.updates import PendingUpdate, Updates
+from padsum.protocol.hospital.effects import Compute, Effect, ObserveModel, ObserveOffer, Send
+from padsum.protocol.hospital.host import JobHost
+from padsum.protocol.hospital.round_table import RoundTable
+from padsum.protocol.hospital.subscription import JobSubscription
+from padsum.protocol.hospital.updates import PendingUpdate
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import (
-    Abstention,
-    Publish,
-    SessionAccepted,
-    Status,
-)
+from padsum.protocol.messages import Abstention, JobAccepted, JobOffer, Publish, Status, Subscribe, Unsubscribe
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.round_messages import (
-    truncate_text,
-)
+from padsum.protocol.round_messages import truncate_text
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 
 class JobParticipant:
-    """Methods return their effects. The process owns the rounds and their pads; `round_ids` are this job's."""
+    """Methods return their effects. The process owns `rounds` and their pads."""
 
     def __init__(
-        self,
-        versions: Versions,
-        updates: Updates,
-        backlog: Backlog,
-        get_abstention: Callable[[Model | None], Abstention | None],
+        self, versions: Versions, subscription: JobSubscription, rounds: RoundTable, backlog: Backlog, host: JobHost
     ) -> None:
         self.job_id = versions.job_id
         self.versions = versions
-        self.updates = updates
-        # In the order of their acceptance.
-        self.round_ids: list[int] = []
-        # The request in progress, by which its result finds this job.
+        self.subscription = subscription
+        self.updates = host.create_updates(self.job_id)
+        # Only while it is newer than `acceptance`.
+        self.offer: JobOffer | None = None
+        self.acceptance: JobAccepted | None = None
+        # The request in progress. The result of any other is dropped.
         self.computation: Compute | None = None
+        self._rounds = rounds
         self._backlog = backlog
-        self._get_abstention = get_abstention
+        self._host = host
         self._is_running = False
         self._recent_plans: deque[RoundPlan] = deque(maxlen=MAX_ACTIVE_ROUND_COUNT)
         # These follow the current leader and only inform its scheduling, or that of training.
@@ -65,71 +56,100 @@ class JobParticipant:
         return self.versions.model
 
     @property
+    def round_ids(self) -> Sequence[int]:
+        return self._rounds.get_round_ids(self.job_id)
+
+    @property
     def abstention(self) -> Abstention | None:
-        return self._get_abstention(self.model)
+        return self._host.get_abstention(self.offer or self.model)
 
     def get_deadline(self, now: float) -> float:
-        successor_at = self.updates.successor_at
-        return min(self.updates.release_at, successor_at if successor_at > now else math.inf)
+        retry_at = self.subscription.retry_at
+        return min(self.updates.get_deadline(now), retry_at if retry_at > now else math.inf)
 
-    def count_planned_key(self) -> dict[int, int]:
-        """Return the key bytes of the latest plans that no version covers, by round ID."""
-        return {
+    def needs_subscription(self, now: float) -> bool:
+        """A site gets a job's models only while it consents to the job. A pause does not end that consent."""
+        is_queued = self.offer is not None and self.offer.status == "queued"
+        return not is_queued and now >= self.subscription.retry_at and self.abstention in (None, "paused")
+
+    def start_subscription(self, can_draw: bool, now: float) -> Subscribe:
+        planned_key_bytes = {
             plan.round_id: plan.count_key_bytes(build_scheme(plan.layout, plan.task, plan.policy))
             for plan in self._recent_plans
             if plan.round_id > self.versions.version.round_id
         }
+        return Subscribe(
+            self.job_id,
+            self.subscription.start(),
+            model_digest=b"" if self.model is None else self.model.digest,
+            ready_task_id=self._get_ready_task_id(now) if can_draw else "",
+            import_id=self._get_import_id(),
+            planned_key_bytes=planned_key_bytes,
+        )
 
-    def handle_acceptance(self, acceptance: SessionAccepted, model: Model | None, has_snapshot: bool) -> list[Effect]:
-        previous_model = self.model
+    def update_subscription(self, can_draw: bool, now: float) -> list[Effect]:
+        """Start or end the subscription, if the site's decision or a failure asks for that."""
+        subscription = self.subscription
+        if self.needs_subscription(now):
+            return [Send(self.start_subscription(can_draw, now))] if subscription.number is None else []
+        refusal = Unsubscribe(self.job_id, self.abstention, subscription.problem)
+        if refusal == subscription.refusal:
+            return []
+        subscription.end(refusal)
+        self._is_running = False
+        return [Send(refusal)]
+
+    def handle_offer(self, offer: JobOffer) -> list[Effect]:
+        if self.subscription.is_accepted:
+            raise ProtocolError(f"job_id={self.job_id} was offered to one of its subscribers")
+        self.offer, self._is_running = offer, False
+        return [ObserveOffer(offer)]
+
+    def handle_acceptance(self, acceptance: JobAccepted, has_job_ended: bool) -> list[Effect]:
+        catch_up, previous_model = self.subscription.catch_up, self.model
+        self.versions.check_version(acceptance.version)
+        model = catch_up.build_model(acceptance, previous_model, self._host.load_model)
         effects = self.versions.handle_acceptance(acceptance, model)
-        self._is_running, self._sent_status, self._seen_plan_round_id = acceptance.is_job_running, None, 0
-        self.round_ids = [round_id for round_id in self.round_ids if round_id in acceptance.active_round_ids]
-        self.end_rounds(acceptance.ended_round_id, acceptance.included_round_id)
-        self.updates.synchronize_costs(acceptance.job_costs, model, acceptance.closed_round_count)
-        if model is not None:
-            is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
-            self.updates.handle_model(model, is_descendant)
-        return effects
+        self.subscription.handle_acceptance()
+        self.offer, self.acceptance = None, acceptance
+        self._is_running, self._sent_status, self._seen_plan_round_id = acceptance.status == "running", None, 0
+        effects += self.end_rounds(acceptance.ended_round_id, max(acceptance.included_round_ids, default=0))
+        self.updates.handle_acceptance(model, acceptance.closed_round_count, has_job_ended)
+        is_descendant = previous_model is not None and (not catch_up.snapshot or previous_model.digest == model.digest)
+        self.updates.handle_model(model, is_descendant)
+        return [*effects, ObserveModel(model, acceptance)]
 
     def handle_publish(self, step: Publish, body: RoundSaved, is_included: bool) -> list[Effect]:
         effects = self.versions.handle_publish(step, body)
-        self.end_rounds(body.round_id, body.round_id if is_included else 0)
-        if self.model is not None:
-            self.updates.handle_model(self.model, True)
-        return effects
+        effects += self.end_rounds(body.round_id, body.round_id if is_included else 0)
+        assert self.model is not None and self.acceptance is not None
+        self.updates.handle_model(self.model, True)
+        return [*effects, ObserveModel(self.model, self.acceptance)]
 
-    def end_rounds(self, ended_round_id: int, included_round_id: int) -> None:
-        """A job's rounds end in the order of their IDs."""
+    def end_rounds(self, ended_round_id: int, included_round_id: int) -> list[Effect]:
+        """Only for a subscriber, which sees the outcome of every round of the job."""
+        effects = self._rounds.end_rounds(self.job_id, ended_round_id)
         self._count_round(ended_round_id)
-        self.round_ids = [round_id for round_id in self.round_ids if round_id > ended_round_id]
         self.updates.record_outcome(self.round_ids, included_round_id)
         self._ended_round_id = ended_round_id
+        return effects
 
     def observe_plan(self, round_id: int) -> None:
         """A plan has arrived, which may yet be refused."""
         self._count_round(round_id)
         self._seen_plan_round_id = round_id
 
-    def add_round(self, plan: RoundPlan, is_pipelined: bool) -> None:
-        """It may displace this job's oldest round."""
-        self.round_ids = [*self.round_ids, plan.round_id][-MAX_ACTIVE_ROUND_COUNT:]
+    def record_plan(self, plan: RoundPlan, is_pipelined: bool) -> None:
         self._recent_plans.append(plan)
         self.updates.is_pipelined = is_pipelined
 
-    def take_update(self, plan: RoundPlan, is_drawing: bool, now: float) -> tuple[PendingUpdate, IntegerVector]:
-        """Return the update for `plan`, or raise PadsumError. `is_drawing`: an earlier one still awaits its pads."""
+    def take_update(self, plan: RoundPlan, now: float) -> tuple[PendingUpdate, IntegerVector]:
+        """Return the update for `plan`, or raise PadsumError."""
         self._has_offered_update = False
-        if self.model is None or is_drawing or not self._has_update(self.model, now):
+        if self.model is None or self._rounds.is_drawing(self.job_id) or not self._has_update(self.model, now):
             raise ProtocolError("no update is ready")
         self.updates.record_claim(self.model, self._round_count, now)
         return self.updates.take_update(self.model, plan)
-
-    def get_ready_task_id(self, now: float) -> str:
-        """Return the task for which a plan may count on an update, or an empty string."""
-        if (model := self.model) is None or not self._has_update(model, now):
-            return ""
-        return model.task.task_id if self.updates.can_offer(model, now, bool(self.round_ids)) else ""
 
     def start_training(self, has_leader: bool, now: float) -> Compute | None:
         self.updates.release_contribution(now)
@@ -144,8 +164,9 @@ class JobParticipant:
 
     def report_readiness(self, can_draw: bool, now: float) -> list[Effect]:
         model, updates = self.model, self.updates
-        is_ready = can_draw and self._is_running and bool(self.get_ready_task_id(now))
+        is_ready = can_draw and bool(self._get_ready_task_id(now))
         status = Status(
+            self.job_id,
             ended_round_id=self._ended_round_id,
             task_id="" if model is None else model.task.task_id,
             is_ready=is_ready,
@@ -155,6 +176,7 @@ class JobParticipant:
             abstention=self.abstention,
             # An approval changes the weight of a release without any round.
             weight=updates.get_weight(model) if model is not None and model.is_release() else 1.0,
+            import_id=self._get_import_id(),
         )
         # The leader knows that its plan has claimed the update, so that change needs no message.
         sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
@@ -164,7 +186,16 @@ class JobParticipant:
             return []
         self._sent_status, self._has_offered_update = status, is_ready
         weight = 1.0 if model is None else updates.get_weight(model)
-        return [Send(msgspec.structs.replace(status, weight=weight, budget=updates.build_budget_report()))]
+        return [Send(msgspec.structs.replace(status, weight=weight))]
+
+    def _get_ready_task_id(self, now: float) -> str:
+        """Return the task for which a plan may count on an update, or an empty string."""
+        if (model := self.model) is None or not self._is_running or not self._has_update(model, now):
+            return ""
+        return model.task.task_id if self.updates.can_offer(model, now, bool(self.round_ids)) else ""
+
+    def _get_import_id(self) -> str:
+        return self._host.get_import_id(job) if (job := self.offer or self.model) else ""
 
     def _count_round(self, round_id: int) -> None:
         self._round_count += round_id > max(self._seen_plan_round_id, self._ended_round_id)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Mapping
+from functools import cached_property
 from typing import Literal, NamedTuple
 
 from padsum.events import ListConfirmed, MessageRefused, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
@@ -94,9 +95,9 @@ class HospitalRound:
         self._clock = clock
         self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
         self.prime = self._scheme.vector_format.field.prime
-        self._coder = RoundCoder(self._scheme, plan.checksum_context)
         self._pad_format = get_pad_format(self._scheme.segments)
         self._pad_bytes = get_pad_bytes(self._scheme)
+        self.max_held_bytes = self._pad_bytes * len(plan.layout.contributor_ids) * self.is_holder
         self._unmasked: _UploadContent | None = None
         self._drawn_pads: list[Pad] = []
         self._retained: Segmented | None = None
@@ -115,6 +116,11 @@ class HospitalRound:
     @property
     def is_drawing(self) -> bool:
         return self._unmasked is not None
+
+    @cached_property
+    def _coder(self) -> RoundCoder:
+        """Its memory grows with the plan's vector, so a refused plan must not create it."""
+        return RoundCoder(self._scheme, self.plan.checksum_context)
 
     def check_skips(self, skipped_ids: tuple[int, ...]) -> tuple[int, ...]:
         """Return the peers that need a pad. Raise PadsumError if the scheme cannot do without `skipped_ids`."""

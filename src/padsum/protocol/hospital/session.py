@@ -2,7 +2,7 @@
 
 import math
 
-from padsum.protocol.messages import Beacon
+from padsum.protocol.messages import Beacon, Hello
 
 FIRST_HELLO_TIMEOUT_S = 2.0
 MAX_HELLO_TIMEOUT_S = 30.0
@@ -14,8 +14,19 @@ class LeaderSession:
         self.term = 0
         self.is_accepted = False
         self.session_number = 0
+        # That of `session_number`, once it has been sent.
+        self.hello: Hello | None = None
+        self._accepted_term = math.inf
         self._hello_due_at = -math.inf
         self._hello_timeout_s = FIRST_HELLO_TIMEOUT_S
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether this leader has every version, of any job, that an earlier process of this hospital has seen.
+
+        The first leader has proved that with a fence, and a leader has all entries of the terms up to its own.
+        """
+        return self.term >= self._accepted_term
 
     def handle_beacon(self, leader_id: int, beacon: Beacon, now: float) -> bool:
         """Return whether to send Hello."""
@@ -33,11 +44,11 @@ class LeaderSession:
         return True
 
     def end_session(self) -> None:
-        self.is_accepted = False
+        self.is_accepted, self.hello = False, None
         self.session_number += 1
 
     def handle_acceptance(self) -> None:
-        self.is_accepted = True
+        self.is_accepted, self._accepted_term = True, self.term
         self._hello_due_at, self._hello_timeout_s = -math.inf, FIRST_HELLO_TIMEOUT_S
 
     def handle_disconnect(self, leader_id: int) -> None:

@@ -2,15 +2,13 @@
 
 import itertools
 import math
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 from padsum.errors import PadsumError
 from padsum.masking.task import IntegerVector
-from padsum.protocol.costs import SiteCosts
 from padsum.protocol.hospital.effects import Compute
-from padsum.protocol.messages import BudgetReport
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 
@@ -30,8 +28,8 @@ class Encoder(Protocol):
     def check_job(self, model: Any) -> None:
         """Raise PadsumError if this hospital will not contribute to the model's job."""
 
-    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts], model: Any, closed_round_count: int) -> None:
-        """Take the log's record, which includes the uploads of this hospital's other processes."""
+    def restore_attempts(self, model: Any, closed_round_count: int) -> None:
+        """Learn the job's count in the log. An earlier process may have uploaded in the rounds since `model`."""
 
     def encode(
         self, contribution: Any, model: Any, encoding: bytes, honest_count: int, plan_hash: bytes
@@ -40,8 +38,6 @@ class Encoder(Protocol):
 
     def choose_duration(self, contribution: Any, duration_s: float) -> float:
         """Return how long after its start a computation that took `duration_s` may count as finished."""
-
-    def build_budget_report(self) -> BudgetReport: ...
 
     def get_weight(self, model: Any) -> float:
         """Return the highest weight that the privacy budget affords for the next update."""
@@ -110,14 +106,14 @@ class Updates:
             if self._is_job_refused:
                 self._is_job_refused, self.problem = False, ""
 
-    def build_budget_report(self) -> BudgetReport:
-        return self._encoder.build_budget_report()
+    def handle_acceptance(self, model: Model, closed_round_count: int, has_job_ended: bool) -> None:
+        self._encoder.restore_attempts(model, closed_round_count)
+        self._has_job_ended = has_job_ended
 
-    def synchronize_costs(
-        self, job_costs: Mapping[str, SiteCosts], model: Model | None, closed_round_count: int
-    ) -> None:
-        self._encoder.synchronize_costs(job_costs, model, closed_round_count)
-        self._has_job_ended = model is not None and job_costs.get(model.job_id, SiteCosts()).state != "open"
+    def get_deadline(self, now: float) -> float:
+        """Return the next time at which readiness can change, or a computation start, without any input."""
+        times = [self.successor_at, self.retry_at, *map(self._get_offer_end, self._pending.values())]
+        return min([self.release_at, *(time for time in times if time > now)])
 
     def get_weight(self, model: Model) -> float:
         return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
@@ -138,9 +134,7 @@ class Updates:
         if not self.is_ready(model, now):
             return False
         update = self._pending[model.task.task_id]
-        margin_s = (self.max_staleness_s - update.duration_s) / 4
-        is_fresh = now <= update.base_current_at + self.max_staleness_s - margin_s
-        return is_fresh or (update.base_digest == model.digest and not has_active_rounds)
+        return now < self._get_offer_end(update) or (update.base_digest == model.digest and not has_active_rounds)
 
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
         """Unless `is_pipelined`, training waits for the outcome of the last upload and starts from the next version."""
@@ -209,3 +203,7 @@ class Updates:
         if self._pending_round_id is not None and self._pending_round_id not in active_round_ids:
             self._encoder.record_round_outcome(self._pending_round_id == included_round_id)
             self._pending_round_id = None
+
+    def _get_offer_end(self, update: PendingUpdate) -> float:
+        margin_s = (self.max_staleness_s - update.duration_s) / 4
+        return update.base_current_at + self.max_staleness_s - max(margin_s, 0.0)

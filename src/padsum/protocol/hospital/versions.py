@@ -5,11 +5,12 @@ from collections.abc import Callable
 from typing import Any
 
 from padsum.events import VersionAdopted, VersionShown
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import MAX_STEP_COUNT, apply_step
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist, RecordEvent
 from padsum.protocol.log import Entry, ModelVersion, RosterChanged, RoundSaved
-from padsum.protocol.messages import ModelSnapshot, Publish, SessionAccepted
+from padsum.protocol.messages import JobAccepted, ModelSnapshot, Publish
 from padsum.protocol.model import Model
 
 
@@ -18,6 +19,23 @@ class DurableRecord:
 
     def __init__(self, state: DurableState) -> None:
         self.state = state
+
+    def get_version(self, job_id: str) -> ModelVersion:
+        """The version that a release up to 0.4.0 has stored names no job, and so is a floor for all."""
+        versions = (self.state.versions.get(key, ModelVersion()) for key in (job_id, UNNAMED_JOB_ID))
+        return max(versions, key=lambda version: version.position)
+
+    def check_log(self, version_position: tuple[int, int]) -> None:
+        """Raise ProtocolError if a log whose highest version has `version_position` lacks one of this hospital's."""
+        if version_position < (known := self.state.version).position:
+            raise ProtocolError(
+                f"the leader's model version round_id={version_position[0]} does not follow this hospital's "
+                f"round_id={known.round_id}"
+            )
+
+    def check_round_id(self, job_id: str, round_id: int) -> None:
+        if round_id <= (known_id := self.get_version(job_id).round_id):
+            raise ProtocolError(f"round_id={round_id} does not exceed this hospital's version round_id={known_id}")
 
     def note_witness(self, entry: Entry | None) -> None:
         """Let `entry` veto a log that lacks it. No promise rests on that, so it is stored only with the next write."""
@@ -35,11 +53,11 @@ class DurableRecord:
         self.note_witness(entry)
         self.state = DurableState(self.state.versions | {job_id: version}, self.state.witness)
         event_type = VersionShown if is_shown else VersionAdopted
-        return Persist(self.state, (RecordEvent(event_type(version.round_id, version.digest)),))
+        return Persist(self.state, (RecordEvent(event_type(version.round_id, version.digest, job_id)),))
 
 
 class CatchUp:
-    """The snapshot and the steps that precede a SessionAccepted."""
+    """The snapshot and the steps that precede a JobAccepted."""
 
     def __init__(self) -> None:
         self.snapshot: ModelSnapshot | None = None
@@ -51,32 +69,30 @@ class CatchUp:
         else:
             self._steps.append(message)
 
-    def build_model(
-        self, acceptance: SessionAccepted, model: Model | None, load_model: Callable[[Any], Model]
-    ) -> Model | None:
-        """Return the model of `acceptance.version`, or None if the log has none. `model` is the hospital's own."""
-        if not (version := acceptance.version).digest:
-            return None
+    def build_model(self, acceptance: JobAccepted, model: Model | None, load_model: Callable[[Any], Model]) -> Model:
+        """Return the model of `acceptance.version`. `model` is the hospital's own."""
+        version = acceptance.version
         if self.snapshot is not None:
             model = load_model(self.snapshot.model)
         for step in list(self._steps)[-acceptance.step_count :] if acceptance.step_count else ():
             model = apply_step(_require_model(model), step)
         if model is None or version.digest != model.digest:
             raise ProtocolError(f"the model does not match the digest of version round_id={version.round_id}")
+        if model.job_id != acceptance.job_id:
+            raise ProtocolError(f"the model for job_id={acceptance.job_id} belongs to job_id={model.job_id}")
         return model
 
 
 class Versions:
-    """The versions of one job, none of which precedes the initial `version`.
+    """The versions of one job, none of which precedes the durable one.
 
-    The disk may be an old copy, so until `is_confirmed` a version is only adopted; later ones are shown.
+    The disk may be an old copy, so the first version is only adopted; later ones are shown.
     """
 
-    def __init__(self, job_id: str, durable: DurableRecord, version: ModelVersion, is_confirmed: bool) -> None:
+    def __init__(self, job_id: str, durable: DurableRecord) -> None:
         self.job_id = job_id
-        self.version = version
+        self.version = durable.get_version(job_id)
         self.model: Model | None = None
-        self.is_confirmed = is_confirmed
         self._durable = durable
 
     def check_version(self, version: ModelVersion) -> None:
@@ -87,24 +103,18 @@ class Versions:
                 f"round_id={known.round_id}"
             )
 
-    def check_round_id(self, round_id: int) -> None:
-        if round_id <= self.version.round_id:
-            raise ProtocolError(
-                f"round_id={round_id} does not exceed this hospital's version round_id={self.version.round_id}"
-            )
-
-    def handle_acceptance(self, acceptance: SessionAccepted, model: Model | None) -> list[Effect]:
+    def handle_acceptance(self, acceptance: JobAccepted, model: Model) -> list[Effect]:
         version, known = acceptance.version, self.version
         self.check_version(version)
-        was_confirmed, self.is_confirmed, self.model = self.is_confirmed, True, model
-        if model is None or (was_confirmed and version == known):
+        was_confirmed, self.model = self.model is not None, model
+        if was_confirmed and version == known:
             return []
         entry = acceptance.version_entry
         is_saved_round = entry is not None and isinstance(entry.body, RoundSaved)
         return self._install(version, entry, was_confirmed and is_saved_round and version.round_id > known.round_id)
 
     def handle_publish(self, step: Publish, body: RoundSaved) -> list[Effect]:
-        self.check_round_id(body.round_id)
+        self._durable.check_round_id(self.job_id, body.round_id)
         self.model = apply_step(_require_model(self.model), step)
         return self._install(ModelVersion(body.round_id, step.entry.index, self.model.digest), step.entry, True)
 

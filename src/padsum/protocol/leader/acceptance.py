@@ -1,71 +1,128 @@
-"""The messages that bring a hospital up to date at the start of a session."""
+"""Answers Hello and Subscribe messages, a bounded number in each poll."""
 
+from collections import deque
 from collections.abc import Mapping
 
 from padsum.protocol.costs import SiteCosts
-from padsum.protocol.history import ModelHistory
-from padsum.protocol.leader.rounds import LeaderRound
-from padsum.protocol.leader.sessions import Sessions
-from padsum.protocol.leader.subscriptions import Subscription
-from padsum.protocol.log import JobState, LogState
-from padsum.protocol.messages import LeaderMessage, SessionAccepted, Status
+from padsum.protocol.leader.effects import Effect, Fence, Send, set_job_id
+from padsum.protocol.leader.job import JobCoordinator
+from padsum.protocol.leader.sessions import Session
+from padsum.protocol.leader.shared import SharedState
+from padsum.protocol.log import Entry, LogState
+from padsum.protocol.messages import JobRemoved, ModelSnapshot, SessionAccepted, Subscribe
 
-# A returning hospital that lacks no more than this is planned for without waiting for its first Status.
-MAX_QUICK_CATCH_UP_BYTES = 2**19
-
-
-def build_acceptance(
-    sessions: Sessions,
-    hospital_id: int,
-    state: LogState,
-    job: JobState,
-    subscription: Subscription,
-    history: ModelHistory | None,
-    rounds: Mapping[int, LeaderRound],
-) -> list[LeaderMessage]:
-    """Return the SessionAccepted, preceded by the snapshot and the steps that it refers to."""
-    session = sessions.get_session(hospital_id)
-    assert session is not None
-    snapshot, steps = (None, ()) if history is None else history.get_catch_up(subscription.model_digest)
-    witness_entry = state.witness_entry
-    if witness_entry is not None and (witness_entry.term, witness_entry.index) <= session.hello.witness_position:
-        witness_entry = None
-    job_costs = state.privacy_costs.select_site_costs({hospital_id, *session.hello.former_hospital_ids})
-    for round_ in rounds.values():
-        # The upload of an earlier process can still be listed after this message.
-        if history is not None and round_.has_unlisted_upload(hospital_id):
-            cost = history.model.get_round_cost(round_.plan.encoding or b"")
-            job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost)
-    acceptance = SessionAccepted(
-        version=job.version,
-        version_entry=job.version_entry,
-        signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
-        is_job_running=job.status == "running",
-        is_job_paused=job.status == "paused",
-        ended_round_id=job.ended_round_id,
-        closed_round_count=job.closed_round_count,
-        included_round_id=job.get_included_round_id(hospital_id),
-        earlier_included_round_ids=job.included_round_ids.get(hospital_id, ())[:-1],
-        report_interval_s=sessions.report_interval_s,
-        stock_lifetime_s=sessions.stock_lifetime_s,
-        witness_entry=witness_entry,
-        step_count=len(steps),
-        roster_version=sessions.roster.version,
-        active_round_ids=tuple(rounds),
-        heartbeat_interval_s=sessions.heartbeat_interval_s,
-        job_costs=job_costs,
-        import_ids=_get_import_ids(job, hospital_id, session.hello.import_id),
-    )
-    subscription.model_digest, subscription.status = job.version.digest, None
-    hello = sessions.record_acceptance(hospital_id)
-    is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
-    if hello is not None and hello.ready_task_id and is_nearly_current:
-        subscription.status = Status(job.ended_round_id, hello.ready_task_id, is_ready=True)
-    return [*([] if snapshot is None else [snapshot]), *steps, acceptance]
+# A restarted hospital is sent whole models. Hundreds of them in one poll would delay the heartbeats by seconds.
+MAX_TRANSFERS_PER_POLL = 4
+# The other answers are short.
+MAX_ANSWERS_PER_POLL = 256
 
 
-def _get_import_ids(job: JobState, hospital_id: int, import_id: str) -> tuple[str, ...]:
-    """A site that has joined again has read its data set `import_id` under a former hospital ID."""
-    if own_ids := job.import_ids.get(hospital_id):
-        return own_ids
-    return (import_id,) if any(import_id in ids for ids in job.import_ids.values()) else ()
+class Acceptor:
+    """`jobs` is a live view of the leader's. Methods return their effects."""
+
+    def __init__(self, shared: SharedState, jobs: Mapping[str, JobCoordinator]) -> None:
+        self._shared = shared
+        self._sessions = shared.sessions
+        self._jobs = jobs
+        self._unconfirmed_sessions: dict[int, Session] = {}
+        self._fenced_sessions: list[Session] | None = None
+        # Without a job ID, the session itself awaits its answer.
+        self._queue: deque[tuple[Session, str | None]] = deque()
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self._queue)
+
+    def handle_session(self, session: Session) -> None:
+        if session.hello.is_confirmed:
+            # Inherited rounds wait for their holders' sessions, and for no subscription.
+            self._queue.appendleft((session, None))
+        else:
+            self._unconfirmed_sessions[session.hospital_id] = session
+
+    def handle_fence(self) -> None:
+        self._queue += [(session, None) for session in self._fenced_sessions or ()]
+        self._fenced_sessions = None
+
+    def handle_request(self, session: Session, request: Subscribe) -> None:
+        if request.job_id not in session.requests:
+            self._queue.append((session, request.job_id))
+        session.requests[request.job_id] = request
+
+    def handle_job(self, job_id: str) -> None:
+        """Answer the requests that have waited for the leader to load this job's model."""
+        self._queue += [(item, job_id) for item in self._sessions.get_accepted_sessions() if job_id in item.requests]
+
+    def poll(self, state: LogState) -> list[Effect]:
+        effects: list[Effect] = []
+        transfer_count = answer_count = 0
+        while self._queue and transfer_count < MAX_TRANSFERS_PER_POLL and answer_count < MAX_ANSWERS_PER_POLL:
+            session, job_id = self._queue.popleft()
+            if self._sessions.get_session(session.hospital_id) is not session:
+                continue
+            answer = self._accept_session(session, state) if job_id is None else self._answer(session, job_id, state)
+            transfer_count += any(isinstance(item, Send) and isinstance(item.message, ModelSnapshot) for item in answer)
+            answer_count += len(answer)
+            effects += answer
+        if self._fenced_sessions is None and self._unconfirmed_sessions:
+            self._fenced_sessions, self._unconfirmed_sessions = list(self._unconfirmed_sessions.values()), {}
+            effects.append(Fence())
+        return effects
+
+    def build_acceptance(self, session: Session, state: LogState) -> Send:
+        """Call this at the start of the session, and after a roster change."""
+        sessions, hospital_id = self._sessions, session.hospital_id
+
+        def select_entry(entry: Entry | None) -> Entry | None:
+            return entry if entry and (entry.term, entry.index) > session.hello.witness_position else None
+
+        acceptance = SessionAccepted(
+            version_position=state.version.position,
+            signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
+            report_interval_s=sessions.report_interval_s,
+            stock_lifetime_s=sessions.stock_lifetime_s,
+            witness_entry=select_entry(state.witness_entry),
+            head_entry=select_entry(state.version_entry),
+            roster_version=sessions.roster.version,
+            job_ids=tuple(job_id for job_id, job in state.jobs.items() if job_id and job.has_member(hospital_id)),
+            active_round_ids=self._select_active_ids(session, state),
+            heartbeat_interval_s=sessions.heartbeat_interval_s,
+            job_costs=self._select_costs(session, state),
+        )
+        session.roster_version, session.round_ids = sessions.roster.version, set(acceptance.active_round_ids)
+        return Send([hospital_id], acceptance)
+
+    def _accept_session(self, session: Session, state: LogState) -> list[Effect]:
+        hospital_id, session.is_accepted = session.hospital_id, True
+        self._shared.stock.start_session(hospital_id)
+        effects: list[Effect] = [self.build_acceptance(session, state)]
+        for request in session.hello.subscriptions:
+            self.handle_request(session, request)
+        for job in self._jobs.values():
+            effects += set_job_id(job.handle_session(session), job.job_id)
+        return effects
+
+    def _answer(self, session: Session, job_id: str, state: LogState) -> list[Effect]:
+        if job_id not in session.requests or (job_id in state.jobs and job_id not in self._jobs):
+            return []
+        request = session.requests.pop(job_id)
+        if job_id not in self._jobs:
+            return [Send([session.hospital_id], JobRemoved(job_id), job_id)]
+        return set_job_id(self._jobs[job_id].handle_request(session, request, state), job_id)
+
+    def _select_active_ids(self, session: Session, state: LogState) -> tuple[int, ...]:
+        """A closed round stays active while the leader is loading its job's model."""
+        active_ids = session.round_ids & self._shared.rounds.keys()
+        if active_ids != session.round_ids:
+            for job_id in state.jobs.keys() - self._jobs.keys():
+                active_ids |= session.round_ids.intersection(state.jobs[job_id].active_round_ids)
+        return tuple(sorted(active_ids))
+
+    def _select_costs(self, session: Session, state: LogState) -> dict[str, SiteCosts]:
+        job_costs = state.privacy_costs.select_site_costs(session.site_ids)
+        for round_ in self._shared.rounds.values():
+            # The upload of an earlier process can still be listed after this message.
+            if round_.has_unlisted_upload(session.hospital_id):
+                cost = self._jobs[round_.plan.job_id].model.get_round_cost(round_.plan.encoding or b"")
+                job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost)
+        return job_costs

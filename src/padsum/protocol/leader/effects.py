@@ -1,6 +1,6 @@
 """What the leader asks its daemon to do, in order."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from padsum.events import Event
@@ -10,8 +10,11 @@ from padsum.protocol.messages import CoordinatorMessage
 
 @dataclass(frozen=True)
 class Send:
+    """Only messages with the same `job_id` must stay in order."""
+
     hospital_ids: Collection[int]
     message: CoordinatorMessage
+    job_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -58,3 +61,7 @@ class RecordEvent:
 
 
 Effect = Send | Commit | Fence | FetchPartialSums | QuarantineAggregator | DecodeSum | RecordEvent
+
+
+def set_job_id(effects: Iterable[Effect], job_id: str) -> list[Effect]:
+    return [Send(item.hospital_ids, item.message, job_id) if isinstance(item, Send) else item for item in effects]

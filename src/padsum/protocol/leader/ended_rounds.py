@@ -21,9 +21,7 @@ class EndedRounds:
         return round_id in self._rounds
 
     def add_round(self, round_: LeaderRound, now: float) -> None:
-        """An inherited round is ignored."""
-        if round_.open_phase is not None:
-            self._rounds[round_.plan.round_id] = round_, now
+        self._rounds[round_.plan.round_id] = round_, now
 
     def handle_message(self, hospital_id: int, message: HospitalRoundMessage, now: float) -> None:
         if message.round_id in self._rounds:
@@ -42,7 +40,7 @@ class EndedRounds:
             due_at = ended_at + MIN_STRAGGLER_TIMEOUT_S
             if not self._timing.traffic.transferring_ids.isdisjoint(awaited_ids):
                 due_at += ended_at - round_.started_at
-            if awaited_ids and now < due_at:
+            if awaited_ids and now < due_at and round_.open_phase is not None:
                 self.deadline = min(self.deadline, due_at)
             else:
                 del self._rounds[round_id]

@@ -68,16 +68,9 @@ class Penalty:
         self.ends_at = max(self.ends_at, now + self.duration_s)
 
 
-class HospitalHealth:
-    """A penalty stays listed, and named in the status, until its link or hospital has worked again."""
-
-    def __init__(self, seed: int = 0) -> None:
-        self.link_penalties: dict[Link, Penalty] = {}
+class _Penalties:
+    def __init__(self) -> None:
         self.hospital_penalties: dict[int, Penalty] = {}
-        self.suspects = SuspectSearch(seed)
-
-    def get_blocked_links(self, now: float) -> set[Link]:
-        return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
 
     def get_suspended_ids(self, now: float) -> set[int]:
         return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
@@ -94,6 +87,29 @@ class HospitalHealth:
         for hospital_id, (reason, duration_s, remaining_s) in memory.items():
             ends_at = exported_at + remaining_s
             self.hospital_penalties[hospital_id] = Penalty(reason, 0, duration_s, ends_at, ends_at)
+
+    def _record_fault(self, hospital_id: int, reason: str, is_fatal: bool, now: float) -> list[Event]:
+        penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
+        penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
+        events: list[Event] = [MessageRefused(f"hospital-{hospital_id}", None, reason)]
+        if is_fatal:
+            penalty.extend_duration(FIRST_FAULT_SUSPENSION_S, FAULT_REPORT_S, now)
+            events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
+        return events
+
+
+class HospitalHealth(_Penalties):
+    """What tags and pads have shown, in any job.
+
+    A penalty stays listed, and named in the status, until its link or hospital has worked again.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.link_penalties: dict[Link, Penalty] = {}
+
+    def get_blocked_links(self, now: float) -> set[Link]:
+        return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
@@ -117,7 +133,6 @@ class HospitalHealth:
             if is_verified and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
-        self._record_sum(observations)
         events += self.record_faults(observations, now)
         if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
             return events
@@ -132,23 +147,9 @@ class HospitalHealth:
         """
         events: list[Event] = []
         for hospital_id, reason in observations.faults.items():
-            penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
-            penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
-            events.append(MessageRefused(f"hospital-{hospital_id}", None, reason))
-            if hospital_id in observations.fatal_fault_ids:
-                penalty.extend_duration(FIRST_FAULT_SUSPENSION_S, FAULT_REPORT_S, now)
-                events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
+            events += self._record_fault(hospital_id, reason, hospital_id in observations.fatal_fault_ids, now)
         observations.faults.clear()
         return events
-
-    def _record_sum(self, observations: RoundObservations) -> None:
-        """An overflow starts no search, but during one a faulty hospital is its likely cause."""
-        has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
-        has_failed |= observations.may_have_overflowed and observations.draw is not None
-        if has_failed or observations.has_exact_sum:
-            for faulty_id in self.suspects.record_outcome(observations.draw, has_failed):
-                observations.faults[faulty_id] = "suspected: sums are wrong or impossible when random plans include it"
-                observations.fatal_fault_ids.add(faulty_id)
 
     def _penalize_links(
         self, pads: Iterable[tuple[int, int]], observations: RoundObservations, now: float
@@ -172,3 +173,34 @@ class HospitalHealth:
             return []
         penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
         return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]
+
+
+class JobHealth(_Penalties):
+    """Adds the hospitals that spoil one job's sums. The cause may be that job's data set or trainer."""
+
+    def __init__(self, shared: HospitalHealth, seed: int = 0) -> None:
+        super().__init__()
+        self.shared = shared
+        self.suspects = SuspectSearch(seed)
+
+    def get_suspended_ids(self, now: float) -> set[int]:
+        return super().get_suspended_ids(now) | self.shared.get_suspended_ids(now)
+
+    def get_penalty(self, hospital_id: int) -> Penalty | None:
+        """Return this job's or the shared one, whichever ends later."""
+        penalties = (item.hospital_penalties.get(hospital_id) for item in (self, self.shared))
+        return max(filter(None, penalties), key=lambda penalty: penalty.ends_at, default=None)
+
+    def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
+        """An overflow starts no search, but during one a faulty hospital is its likely cause."""
+        events = self.shared.record_observations(observations, now)
+        self.hospital_penalties = {
+            key: item for key, item in self.hospital_penalties.items() if now < max(item.ends_at, item.reported_until)
+        }
+        has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
+        has_failed |= observations.may_have_overflowed and observations.draw is not None
+        if has_failed or observations.has_exact_sum:
+            for faulty_id in self.suspects.record_outcome(observations.draw, has_failed):
+                reason = "suspected: sums are wrong or impossible when random plans include it"
+                events += self._record_fault(faulty_id, reason, True, now)
+        return events

@@ -5,37 +5,41 @@ at most two Commit effects in progress, one that closes a round and one that end
 """
 
 import math
-from collections.abc import Iterable, Mapping, Set
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterable, Mapping, Set
+from dataclasses import replace
 from typing import cast
 
 import msgspec
 
 from padsum.events import RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
 from padsum.masking.layout import get_pad_bytes
-from padsum.masking.policy import Policy
 from padsum.protocol.assignments import PlannedRound
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.leader.acceptance import build_acceptance
 from padsum.protocol.leader.effects import Commit, Effect, RecordEvent, Send
 from padsum.protocol.leader.ended_rounds import EndedRounds
-from padsum.protocol.leader.health import HospitalHealth
+from padsum.protocol.leader.health import FaultMemory, JobHealth
 from padsum.protocol.leader.lateness import LatenessMonitor
 from padsum.protocol.leader.liveness import Liveness
 from padsum.protocol.leader.lost_key import LostKey
 from padsum.protocol.leader.planning import RoundPlanner
+from padsum.protocol.leader.publisher import JobPublisher
 from padsum.protocol.leader.rounds import LeaderRound
-from padsum.protocol.leader.sessions import Sessions
-from padsum.protocol.leader.subscriptions import Subscription, Subscriptions
+from padsum.protocol.leader.sessions import Session
+from padsum.protocol.leader.shared import SharedState
+from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.leader.traffic import Traffic
 from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.messages import (
-    Hello,
+    HolderProbe,
+    JobRemoved,
+    LogHead,
     Publish,
     Status,
+    Subscribe,
+    Unsubscribe,
 )
 from padsum.protocol.model import Model
+from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import (
     Abandon,
     HospitalRoundMessage,
@@ -44,32 +48,17 @@ from padsum.protocol.round_messages import (
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.readiness import OVERDUE_FACTOR
 from padsum.scheduling.scheduler import Scheduler
-from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.state import SchedulerState, export_scheduler_state, import_scheduler_state
-from padsum.scheduling.stock import StockTable
-
-
-@dataclass(frozen=True)
-class SharedState:
-    """What all jobs of one term share."""
-
-    term: int
-    policy: Policy
-    settings: RoundSettings
-    checkpoint_period: int
-    sessions: Sessions
-    traffic: Traffic
-    stock: StockTable
-    health: HospitalHealth
 
 
 class JobMeasurements(msgspec.Struct, frozen=True):
     scheduler: SchedulerState
     value_count: int
+    faults: FaultMemory
 
 
 class JobCoordinator:
-    """Methods return their effects. Without `history`, as before the first job, it only tracks the hospitals."""
+    """Methods return their effects, and each input requests a poll. Without `history` it only tracks the hospitals."""
 
     def __init__(
         self, job_id: str, shared: SharedState, state: LogState, history: ModelHistory | None, now: float
@@ -79,8 +68,9 @@ class JobCoordinator:
         self.subscriptions = Subscriptions()
         self.scheduler = Scheduler(shared.policy, shared.settings, shared.stock)
         self.timing = Timing(shared.settings, self.scheduler.availability, shared.traffic)
+        self.health = JobHealth(shared.health, seed=shared.term)
         self.planner = RoundPlanner(
-            shared.term, shared.policy, shared.sessions, self.scheduler, shared.health, self.timing
+            shared.term, shared.policy, shared.sessions, self.subscriptions, self.scheduler, self.health, self.timing
         )
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
@@ -88,13 +78,16 @@ class JobCoordinator:
         self.lateness = LatenessMonitor(shared.settings.interval_s)
         # The base-2 logarithm of the last plan's prime.
         self.field_bits: float | None = None
-        self.deadline = now
+        # How long the last round took, from its plan to its last entry.
+        self.round_duration_s = math.inf
         self._shared = shared
         self._sessions = shared.sessions
         self._liveness = Liveness(shared.sessions, self.subscriptions, shared.traffic, self.scheduler)
         self._liveness.reset_members(now)
+        self._publisher = JobPublisher(job_id, shared.sessions, self.subscriptions)
         self._ended_rounds = EndedRounds(self.subscriptions, self.timing)
-        # By hospital ID, the data set of its last upload.
+        # By hospital ID, the data set that it has last reported, and that of its last upload.
+        self._reported_import_ids: dict[int, str] = {}
         self._import_ids: dict[int, str] = {}
         # As decided for the last plan.
         self._overlap = Overlap.NONE
@@ -106,12 +99,17 @@ class JobCoordinator:
         """The oldest active round."""
         return next(iter(self.rounds.values()), None)
 
-    def has_round(self, round_id: int) -> bool:
-        return round_id in self.rounds or round_id in self._ended_rounds
+    @property
+    def model(self) -> Model:
+        return self._get_history().model
+
+    @property
+    def policy_shortfalls(self) -> Mapping[int, str]:
+        return self._liveness.policy_shortfalls
 
     def inherit_rounds(
         self, state: LogState, masked_sums: Mapping[int, bytes], wall_time: float | None, now: float
-    ) -> None:
+    ) -> list[Effect]:
         """Continue the rounds and the interval of an earlier leader. A round without a masked sum is abandoned."""
         job = state.get_job(self.job_id)
         if wall_time is not None and job.saved_wall_time is not None:
@@ -119,18 +117,26 @@ class JobCoordinator:
         if wall_time is not None and (version_entry := job.version_entry) is not None:
             due_in_s = self._shared.settings.interval_s if isinstance(version_entry.body, RoundSaved) else 0.0
             self.lateness.start_intervals(now - max(wall_time - version_entry.wall_time, 0) + due_in_s)
+        effects: list[Effect] = []
         for entry in job.closed_entries:
             if not (plan := cast(RoundClosed, entry.body).plan):
                 raise RuntimeError(f"entry index={entry.index} is an active round without its plan")
-            round_ = self.rounds[plan.round_id] = LeaderRound(plan, self.timing, now)
+            round_ = self._add_round(plan, now)
             if plan.round_id in masked_sums:
-                round_.start_unmasking(entry, masked_sums[plan.round_id], (), now)
+                member_ids = self._sessions.select_planned_ids(plan)
+                effects += round_.start_unmasking(entry, masked_sums[plan.round_id], member_ids, now)
+        return effects
 
     def export_measurements(self, now: float) -> JobMeasurements:
-        return JobMeasurements(export_scheduler_state(self.scheduler, now), self.timing.value_count)
+        return JobMeasurements(
+            export_scheduler_state(self.scheduler, now),
+            self.timing.value_count,
+            self.health.export_scheduler_state(now),
+        )
 
     def import_measurements(self, measurements: JobMeasurements, exported_at: float) -> None:
         import_scheduler_state(self.scheduler, measurements.scheduler, exported_at)
+        self.health.import_scheduler_state(measurements.faults, exported_at)
         self.timing.value_count, self.timing.key_period_s = measurements.value_count, self.scheduler.period_s
         # An inherited round then gets about the time that its own leader would have given it.
         confirmations_s = measurements.scheduler.confirmations_s
@@ -153,49 +159,79 @@ class JobCoordinator:
         self._update_states(now)
         return self._liveness.live_ids
 
-    def mark_changed(self, hospital_ids: Iterable[int]) -> None:
-        """The session or the traffic of these hospitals has changed."""
+    def request_poll(self) -> None:
+        self._shared.job_deadlines.set_deadline(self.job_id, -math.inf)
+
+    def mark_changed(self, hospital_ids: Collection[int]) -> None:
+        """The session or the traffic of these hospitals has changed. An idle job notices that of a non-member later."""
         self._liveness.mark_changed(hospital_ids)
+        if self.rounds or not self.subscriptions.cohort_ids.isdisjoint(hospital_ids):
+            self.request_poll()
 
-    def handle_hello(self, hospital_id: int, hello: Hello) -> None:
-        self._lost_key.add_report(hello.planned_key_bytes)
-        self._liveness.mark_changed([hospital_id])
+    def handle_roster(self, state: LogState, now: float) -> Set[int]:
+        """Adopt the roster and the cohort of `state`, and return the hospitals that are no longer members."""
+        roster_ids, cohort_ids = self._sessions.roster.hospital_ids, state.get_job(self.job_id).cohort_ids
+        former_ids = self.subscriptions.set_cohort(roster_ids if cohort_ids is None else roster_ids & set(cohort_ids))
+        self._liveness.reset_members(now)
+        self.request_poll()
+        return former_ids
 
-    def handle_change(self, model: Model | None, now: float) -> None:
-        """Adopt a change of the roster, or one of this job to `model`."""
-        if model is not None and (self.history is None or model.digest != self.history.model.digest):
+    def handle_change(self, state: LogState, model: Model | None, now: float) -> list[Effect]:
+        """Adopt the job's part of `state`, and its new `model`, if any. Call this at the start too."""
+        job = state.get_job(self.job_id)
+        if model is not None and model.digest != self.model.digest:
             self.history = ModelHistory(model)
             self.timing.reset_measurements()
-        self._liveness.reset_members(now)
+        effects = self._publisher.publish_change(job, self._get_history(), self.handle_roster(state, now))
+        if job.version_entry is not None and job.version_entry.index == state.index:
+            effects += self._publisher.publish_head(LogHead(job.version_entry))
+        return effects
 
-    def subscribe_hospital(self, hospital_id: int, hello: Hello, state: LogState) -> list[Effect]:
-        """Bring the hospital up to date, at the start of its session and after each change."""
-        subscription = self.subscriptions.by_hospital.setdefault(hospital_id, Subscription(hello.model_digest))
-        messages = build_acceptance(
-            self._sessions, hospital_id, state, state.get_job(self.job_id), subscription, self.history, self.rounds
-        )
-        effects: list[Effect] = [Send([hospital_id], message) for message in messages]
-        self._liveness.mark_changed([hospital_id])
+    def handle_removal(self, now: float) -> list[Effect]:
+        """The job has no active round."""
+        self._finish_rounds(self._ended_rounds.pop_final_rounds(math.inf), now)
+        self._shared.job_deadlines.set_deadline(self.job_id, math.inf)
+        return [Send(self._sessions.select_accepted_ids(self.subscriptions.cohort_ids), JobRemoved(self.job_id))]
+
+    def handle_session(self, session: Session) -> list[Effect]:
+        """The session has just been accepted."""
+        self.mark_changed([hospital_id := session.hospital_id])
+        effects = [] if self.job_id in session.requests else self._publisher.offer_job([hospital_id])
         for round_ in self.rounds.values():
             if self._sessions.has_plan(hospital_id, round_.plan):
                 effects += round_.handle_reconnect(hospital_id)
         return effects
 
+    def handle_request(self, session: Session, request: Subscribe, state: LogState) -> list[Effect]:
+        self._lost_key.add_report(request.planned_key_bytes)
+        self._reported_import_ids[session.hospital_id] = request.import_id
+        self.mark_changed([session.hospital_id])
+        return self._publisher.subscribe_hospital(session, request, state.get_job(self.job_id), self._get_history())
+
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
-        self.subscriptions.by_hospital.pop(hospital_id, None)
-        self._liveness.mark_changed([hospital_id])
+        self.subscriptions.remove_hospital(hospital_id)
+        self.mark_changed([hospital_id])
         for round_ in self.rounds.values():
             round_.handle_disconnect(hospital_id, now)
         self._ended_rounds.handle_disconnect(hospital_id, now)
 
-    def handle_status(self, hospital_id: int, status: Status) -> None:
-        self.subscriptions.by_hospital[hospital_id].status = status
-        self.scheduler.availability.rows["training_s"][hospital_id] = status.training_s
-        self.planner.observe_weight(hospital_id, status.weight)
+    def handle_report(self, hospital_id: int, report: Status | Unsubscribe | HolderProbe) -> None:
+        subscriptions = self.subscriptions
+        match report:
+            case Status() if subscription := subscriptions.by_hospital.get(hospital_id):
+                subscription.status, subscriptions.abstentions[hospital_id] = report, report.abstention
+                subscription.import_id = self._reported_import_ids[hospital_id] = report.import_id
+                self.scheduler.availability.rows["training_s"][hospital_id] = report.training_s
+                self.planner.observe_weight(hospital_id, report.weight)
+            case Unsubscribe():
+                subscriptions.add_refusal(hospital_id, report)
+            case HolderProbe(_, round_id) if subscriptions.probed_round_ids.get(hospital_id) == round_id:
+                del subscriptions.probed_round_ids[hospital_id]
         self._liveness.mark_changed([hospital_id])
+        self.request_poll()
 
-    def record_upload(self, hospital_id: int, round_id: int, import_id: str, now: float) -> None:
-        self._import_ids[hospital_id] = import_id
+    def record_upload(self, hospital_id: int, round_id: int, now: float) -> None:
+        self._import_ids[hospital_id] = self._reported_import_ids.get(hospital_id, "")
         self._liveness.mark_changed([hospital_id])
         if request := self.subscriptions.pop_upload_request(hospital_id, round_id):
             self.timing.record_upload(hospital_id, request.value_count, now - request.sent_at)
@@ -203,6 +239,7 @@ class JobCoordinator:
     def handle_round_message(
         self, hospital_id: int, message: HospitalRoundMessage, now: float, aggregator_id: int | None
     ) -> list[Effect]:
+        self.request_poll()
         if message.round_id in self.rounds:
             return self.rounds[message.round_id].handle_message(hospital_id, message, now, aggregator_id)
         self._ended_rounds.handle_message(hospital_id, message, now)
@@ -216,6 +253,7 @@ class JobCoordinator:
         return self._complete_commit(commit, state)
 
     def handle_commit(self, commit: Commit, entry: Entry, now: float) -> list[Effect]:
+        self.request_poll()
         match body := entry.body:
             case RoundClosed(round_id):
                 round_ = self.rounds[round_id]
@@ -223,33 +261,34 @@ class JobCoordinator:
                 return round_.start_unmasking(entry, commit.blobs[0], member_ids, now)
             case RoundSaved(round_id, participant_ids):
                 self.lateness.record_saved_round(now)
-                self._round_outcome = f"the last round took {now - self.rounds[round_id].started_at:.1f} s"
-                event = RoundSaveCommitted(round_id, tuple(participant_ids), body.aggregate_digest, body.model_digest)
+                self.round_duration_s = now - self.rounds[round_id].started_at
+                self._round_outcome = f"the last round took {self.round_duration_s:.1f} s"
+                event = RoundSaveCommitted(
+                    round_id, tuple(participant_ids), body.aggregate_digest, body.model_digest, job_id=self.job_id
+                )
                 return [RecordEvent(event), *self._end_round(round_id, Publish(entry, commit.blobs[0]), now)]
             case RoundAbandoned(round_id, reason):
                 self._round_outcome = f"round {round_id} was abandoned: {reason}"
-                effects = self._end_round(round_id, Abandon(round_id), now)
+                effects = self._end_round(round_id, Abandon(round_id, self.job_id), now)
                 return [RecordEvent(RoundAbandonCommitted(round_id, reason)), *effects]
             case _:
                 raise RuntimeError(f"entry index={entry.index} was not requested by this leader")
 
     def poll(self, state: LogState, now: float) -> list[Effect]:
-        """Advance the active rounds, and set `deadline`. `is_due` and `plan_round` may then lower it."""
+        """Advance the active rounds, and set the time of the next poll."""
         self._update_states(now)
         effects: list[Effect] = []
-        self.deadline, may_close = math.inf, True
+        deadline, may_close = math.inf, True
         for round_ in self.rounds.values():
             effects += round_.poll(now, may_close)
             may_close &= round_.closed_phase is not None
-            self.deadline = min(self.deadline, round_.deadline)
+            deadline = min(deadline, round_.deadline)
             if round_.has_all_uploads:
                 self.scheduler.close_round(round_.plan.round_id, now)
             if round_.is_confirmed:
                 self.scheduler.end_round(round_.plan.round_id, now)
-        for round_ in self._ended_rounds.pop_final_rounds(now):
-            effects += map(RecordEvent, self._shared.health.record_faults(round_.observations, now))
-            self.scheduler.finish_round(round_.plan.round_id, round_.get_result(), now)
-        self.deadline = min(self.deadline, self._ended_rounds.deadline)
+        effects += self._finish_rounds(self._ended_rounds.pop_final_rounds(now), now)
+        self._shared.job_deadlines.set_deadline(self.job_id, min(deadline, self._ended_rounds.deadline))
         if self.history is not None and (oldest_round := self.round) is not None:
             job = state.get_job(self.job_id)
             effects += oldest_round.start_ending(
@@ -280,33 +319,32 @@ class JobCoordinator:
         self.lateness.start_intervals(now)
         self.lateness.record_delay(cause, reason, now)
 
-    def is_due(self, may_open: bool, earliest_at: float, now: float) -> bool:
-        """Return whether to call `plan_round` now. The leader permits that if `may_open`, from `earliest_at` on."""
-        if not (may_open and self._has_free_slot(now)):
-            self.wait = None
-            return False
-        if now < (due_at := max(self.planner.next_decision_at, earliest_at)):
-            self.deadline = min(self.deadline, due_at)
-        return now >= due_at
+    def get_slot_time(self) -> float:
+        """Return from when a further round may open, or infinity if that depends on an event."""
+        if not self.rounds:
+            return -math.inf
+        if len(self.rounds) >= self._shared.settings.max_active_rounds or not self.model.can_overlap(len(self.rounds)):
+            return math.inf
+        return self._get_successor_time(next(reversed(self.rounds.values())))
 
     def choose_timeout(self) -> float:
         _, quorum_s, shortest_s = self._sessions.get_key_lifetimes()
         min_participants = self._shared.policy.min_participants
-        return self.timing.choose_timeout(self._get_history().model.task.length, min_participants, quorum_s, shortest_s)
+        return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_s)
 
-    def plan_round(self, round_id: int, timeout_s: float, now: float) -> PlannedRound | None:
+    def plan_round(self, round_id: int, timeout_s: float, now: float) -> PlannedRound | Wait:
         """Return a round for `open_round`, or set `wait`."""
-        decision = self.planner.plan_round(round_id, self._get_history().model, self.get_live_ids(now), timeout_s, now)
+        decision = self.planner.plan_round(round_id, self.model, self.get_live_ids(now), timeout_s, now)
         if isinstance(decision, Wait):
             self.wait = decision
-            self.deadline = min(self.deadline, max(decision.retry_at, self.planner.next_decision_at))
-            return None
-        return decision
+            return decision
+        return decision._replace(plan=msgspec.structs.replace(decision.plan, job_id=self.job_id))
 
     def open_round(self, planned: PlannedRound, now: float) -> list[Effect]:
-        (plan, layout, assignments), model = planned, self._get_history().model
-        self.wait, self.deadline = None, now
-        round_ = self.rounds[plan.round_id] = LeaderRound(plan, self.timing, now)
+        (plan, layout, assignments), model = planned, self.model
+        self.wait = None
+        self.request_poll()
+        round_ = self._add_round(plan, now)
         round_.observations.draw, pad_bytes = self.planner.draw, get_pad_bytes(round_.scheme)
         round_.is_probe = self.planner.is_probe
         self.field_bits = math.log2(round_.scheme.vector_format.field.prime)
@@ -317,10 +355,17 @@ class JobCoordinator:
         self.subscriptions.record_plan(plan, now)
         round_.start_collection(assignments.keys(), now)
         event = RoundOpenCommitted(
-            plan.round_id, plan.term, plan.plan_hash, tuple(layout.contributor_ids), layout.holder_ids, pad_bytes
+            plan.round_id,
+            plan.term,
+            plan.plan_hash,
+            tuple(layout.contributor_ids),
+            layout.holder_ids,
+            pad_bytes,
+            job_id=self.job_id,
         )
         is_pipelined = self._overlap is not Overlap.NONE
-        return [RecordEvent(event), *(Send([key], Open(plan, item, is_pipelined)) for key, item in assignments.items())]
+        sends = (Send([key], Open(plan, item, is_pipelined), self.job_id) for key, item in assignments.items())
+        return [RecordEvent(event), *sends]
 
     def _get_history(self) -> ModelHistory:
         if self.history is None:
@@ -330,14 +375,18 @@ class JobCoordinator:
     def _get_successor_time(self, round_: LeaderRound) -> float:
         return round_.get_successor_time(self._overlap, len(self._sessions.member_ids))
 
-    def _has_free_slot(self, now: float) -> bool:
-        if not self.rounds:
-            return True
-        if len(self.rounds) >= self._shared.settings.max_active_rounds:
-            return False
-        if now < (opens_at := self._get_successor_time(next(reversed(self.rounds.values())))):
-            self.deadline = min(self.deadline, opens_at)
-        return now >= opens_at and self._get_history().model.can_overlap(len(self.rounds))
+    def _add_round(self, plan: RoundPlan, now: float) -> LeaderRound:
+        round_ = self.rounds[plan.round_id] = self._shared.rounds[plan.round_id] = LeaderRound(plan, self.timing, now)
+        self._shared.round_job_ids[plan.round_id] = self.job_id
+        return round_
+
+    def _finish_rounds(self, rounds: Iterable[LeaderRound], now: float) -> list[Effect]:
+        effects: list[Effect] = []
+        for round_ in rounds:
+            del self._shared.round_job_ids[round_.plan.round_id]
+            effects += map(RecordEvent, self._shared.health.record_faults(round_.observations, now))
+            self.scheduler.finish_round(round_.plan.round_id, round_.get_result(), now)
+        return effects
 
     def _complete_commit(self, effect: Effect, state: LogState) -> Effect:
         """Name the job. A RoundClosed also names its cost and new data sets, which every revealed sum needs."""
@@ -352,7 +401,7 @@ class JobCoordinator:
                 for key in body.participant_ids
                 if (import_id := self._import_ids.get(key)) and import_id not in logged_ids.get(key, ())
             )
-            cost = self._get_history().model.get_round_cost(self.rounds[body.round_id].plan.encoding or b"")
+            cost = self.model.get_round_cost(self.rounds[body.round_id].plan.encoding or b"")
             body = msgspec.structs.replace(body, import_ids=import_ids or msgspec.UNSET, cost=cost)
         return replace(effect, body=msgspec.structs.replace(body, job_id=self.job_id))
 
@@ -366,10 +415,11 @@ class JobCoordinator:
             if round_.open_phase is None:
                 self.scheduler.inherit_round(now - round_.started_at, now)
         self.scheduler.end_round(round_id, now)
-        overdue_ids = round_.get_overdue_ids(now) | round_.get_unanswered_ids()
-        self._sessions.record_round_end(round_id)
+        overdue_ids = self._sessions.select_accepted_ids(round_.get_overdue_ids(now) | round_.get_unanswered_ids())
+        del self._shared.rounds[round_id]
+        self._sessions.record_round_end(round_.plan)
         self.subscriptions.record_round_end(round_id, history.model.digest, overdue_ids)
-        self._liveness.mark_changed(self._sessions.member_ids)
-        events = self._shared.health.record_observations(round_.observations, now)
+        self._liveness.mark_changed([*self.subscriptions.by_hospital, *overdue_ids])
+        events = self.health.record_observations(round_.observations, now)
         self._ended_rounds.add_round(round_, now)
-        return [Send(list(self.subscriptions.by_hospital), outcome), *map(RecordEvent, events)]
+        return [*self._publisher.publish_outcome(round_id, outcome), *map(RecordEvent, events)]

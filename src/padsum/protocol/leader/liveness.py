@@ -18,6 +18,8 @@ class Liveness:
     ) -> None:
         # The hospitals that can hold pads.
         self.live_ids: set[int] = set()
+        # By hospital ID, why it would refuse the policy of this job's plans.
+        self.policy_shortfalls: dict[int, str] = {}
         self._sessions = sessions
         self._subscriptions = subscriptions
         self._traffic = traffic
@@ -27,7 +29,7 @@ class Liveness:
         self._overdue_ids: Set[int] = frozenset()
 
     def reset_members(self, now: float) -> None:
-        self._availability.set_members(self._sessions.member_ids, now)
+        self._availability.set_members(self._sessions.member_ids, now, self._subscriptions.cohort_ids)
         self.live_ids.intersection_update(self._sessions.member_ids)
         self._changed_ids.update(self._sessions.member_ids)
 
@@ -56,20 +58,27 @@ class Liveness:
         """A plan's minimum grows with its contributors, so a site's higher one may be met while enough others are."""
         sessions, shortfalls = self._sessions, {}
         if sessions.stricter_policies:
-            policy = self._scheduler.get_strictest_policy(len(sessions))
+            policy = self._scheduler.get_strictest_policy(
+                sum(key in sessions for key in self._subscriptions.cohort_ids)
+            )
             for hospital_id, required in sessions.stricter_policies.items():
                 if shortfall := policy.find_shortfall(required):
                     shortfalls[hospital_id] = shortfall
-        self._changed_ids.update(shortfalls.keys() ^ sessions.policy_shortfalls.keys())
-        sessions.policy_shortfalls = shortfalls
+        self._changed_ids.update(shortfalls.keys() ^ self.policy_shortfalls.keys())
+        self.policy_shortfalls = shortfalls
 
     def _get_state(self, hospital_id: int, task_id: str) -> HospitalState:
-        session = self._sessions.get_session(hospital_id)
-        if self._sessions.abstentions.get(hospital_id) == "left" or hospital_id in self._sessions.policy_shortfalls:
+        if self._sessions.abstentions.get(hospital_id) == "left" or hospital_id in self.policy_shortfalls:
             return HospitalState.REMOVED
+        session, subscriptions = self._sessions.get_session(hospital_id), self._subscriptions
         if session is None or hospital_id in self._traffic.silent_since:
             return HospitalState.ABSENT
-        subscription = self._subscriptions.by_hospital.get(hospital_id)
+        if hospital_id not in subscriptions.cohort_ids or hospital_id in subscriptions.refusals:
+            is_overdue = hospital_id in self._overdue_ids or hospital_id in subscriptions.probed_round_ids
+            if session.is_accepted and not is_overdue:
+                return HospitalState.ABSTAINING
+            return HospitalState.BUSY
+        subscription = subscriptions.by_hospital.get(hospital_id)
         if subscription is None or (status := subscription.status) is None:
             return HospitalState.BUSY
         if hospital_id in self._overdue_ids or not self._subscriptions.is_up_to_date(subscription, status):

@@ -11,8 +11,9 @@ from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol.assignments import PlannedRound, create_planned_round
-from padsum.protocol.leader.health import HospitalHealth
+from padsum.protocol.leader.health import JobHealth
 from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.suspects import Draw
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
@@ -31,8 +32,9 @@ class RoundPlanner:
         term: int,
         policy: Policy,
         sessions: Sessions,
+        subscriptions: Subscriptions,
         scheduler: Scheduler,
-        health: HospitalHealth,
+        health: JobHealth,
         timing: Timing,
     ) -> None:
         self.widths = WidthController()
@@ -50,6 +52,7 @@ class RoundPlanner:
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
         self._policy = policy
         self._sessions = sessions
+        self._subscriptions = subscriptions
         self._scheduler = scheduler
         self._health = health
         self._timing = timing
@@ -86,7 +89,7 @@ class RoundPlanner:
             now,
             partial(compute_pad_bytes, task),
             partial(compute_pad_bytes, model.task),
-            self._health.get_blocked_links(now),
+            self._health.shared.get_blocked_links(now),
             excluded_ids=suspended_ids.intersection(live_ids),
             requires_full_participation=model.is_statistic_round,
             holder_only_ids=holder_only_ids,
@@ -140,7 +143,8 @@ class RoundPlanner:
 
     def _await_release(self, release_size: int, now: float) -> Wait | None:
         """Give missing sites the time of any statistic round. Then a round without weight ends the job's attempt."""
-        refusing_ids = {key for key, item in self._sessions.abstentions.items() if item in ("refused", "left")}
+        abstentions = (*self._sessions.abstentions.items(), *self._subscriptions.abstentions.items())
+        refusing_ids = {key for key, item in abstentions if item in ("refused", "left")}
         possible_count = len(set(self._scheduler.availability.cohort_ids) - self._low_weights.keys() - refusing_ids)
         if possible_count < release_size or now >= self._scheduler.quorum.get_deadline(
             requires_full_participation=True

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
@@ -15,8 +16,11 @@ from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
     Abstention,
+    BudgetReport,
     Heartbeat,
     Hello,
+    SessionIntervals,
+    Subscribe,
 )
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.availability import SAMPLE_COUNT
@@ -44,12 +48,20 @@ class KeyLifetimes(NamedTuple):
 class Session:
     """`roster_version` and `round_ids` are what the hospital has once it has read all messages."""
 
+    hospital_id: int
     hello: Hello
     heard_at: float
     roster_version: int
     round_ids: set[int]
     is_accepted: bool = False
     has_duplicate_until: float = -math.inf
+    # By job ID, those without an answer.
+    requests: dict[str, Subscribe] = field(default_factory=dict)
+
+    @property
+    def site_ids(self) -> set[int]:
+        """The hospital IDs that this site has had."""
+        return {self.hospital_id, *self.hello.former_hospital_ids}
 
     def has_duplicate(self, now: float) -> bool:
         return now < self.has_duplicate_until
@@ -59,18 +71,18 @@ class Sessions:
     def __init__(self, state: LogState, policy: Policy, settings: RoundSettings) -> None:
         self.key_totals = ReportedKeyTotals()
         self.stock_lifetime_s = settings.stock_lifetime_s
-        # What each hospital last reported, also after its session has ended.
+        # What each hospital last reported for all jobs, also after its session has ended.
         self.abstentions: dict[int, Abstention | None] = {}
-        # The policy of each connected hospital that is stricter than the federation, and why it would refuse a plan.
+        # Of the connected hospitals. The policies are those that are stricter than the federation's.
+        self.budgets: dict[int, BudgetReport] = {}
         self.stricter_policies: dict[int, Policy] = {}
-        self.policy_shortfalls: dict[int, str] = {}
         self._policy = policy
         self._settings = settings
         self._sessions: dict[int, Session] = {}
-        self._pending_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
         self._key_lifetimes: KeyLifetimes | None = None
         self.set_roster(state)
+        self.update_intervals(state)
 
     def __contains__(self, hospital_id: object) -> bool:
         return hospital_id in self._sessions
@@ -83,14 +95,19 @@ class Sessions:
             raise ValueError("the log has no roster")
         self.roster = state.signed_roster.roster
         self.member_ids, self._key_lifetimes = sorted(self.roster.hospital_ids), None
-        for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
-            self.remove_session(hospital_id)
-        budget_s, straggler_timeout_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.straggler_timeout_s
+
+    def update_intervals(self, state: LogState) -> SessionIntervals:
+        """Set the intervals for the roster, and for the running job with the shortest interval."""
+        settings, budget_s = self._settings, len(self.member_ids) / MAX_MESSAGES_PER_S
+        intervals_s = {job.interval_s for job in state.jobs.values() if job.is_running} or {None}
+        interval_s = min(settings.interval_s if item is None else item for item in intervals_s)
+        straggler_timeout_s = replace(settings, interval_s=interval_s).straggler_timeout_s
         self.max_silence_s = MIN_SILENCE_LIMIT_S * max(budget_s / MIN_REPORT_INTERVAL_S, 1)
         # Paced rounds wait for `straggler_timeout_s` anyway, so they need to notice a silence no sooner.
         paced_s = MIN_REPORT_INTERVAL_S * min(straggler_timeout_s / MIN_SILENCE_LIMIT_S, 1)
         self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
         self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, straggler_timeout_s / 2)
+        return SessionIntervals(self.report_interval_s, self.heartbeat_interval_s)
 
     def get_session(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
@@ -104,12 +121,15 @@ class Sessions:
             session.has_duplicate_until = now + SAMPLE_COUNT * self.max_silence_s
             raise ProtocolError(f"another copy of hospital_id={hospital_id} is connected")
 
-    def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
-        self._sessions[hospital_id] = Session(hello, now, hello.roster_version, {*hello.round_ids})
-        self._pending_hellos[hospital_id] = hello
+    def add_session(self, hospital_id: int, hello: Hello, now: float) -> Session:
+        session = self._sessions[hospital_id] = Session(
+            hospital_id, hello, now, hello.roster_version, {*hello.round_ids}
+        )
+        self.abstentions[hospital_id] = hello.abstention
         if hello.policy is not None and self._policy.find_shortfall(hello.policy):
             self.stricter_policies[hospital_id] = hello.policy
         self._key_lifetimes = None
+        return session
 
     def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
         if heartbeat.is_receiving:
@@ -118,7 +138,7 @@ class Sessions:
             self._receiving_until.pop(hospital_id, None)
 
     def remove_session(self, hospital_id: int) -> bool:
-        self._pending_hellos.pop(hospital_id, None)
+        self.budgets.pop(hospital_id, None)
         self.stricter_policies.pop(hospital_id, None)
         self._receiving_until.pop(hospital_id, None)
         self._key_lifetimes = None
@@ -127,12 +147,15 @@ class Sessions:
     def get_accepted_ids(self) -> list[int]:
         return [hospital_id for hospital_id, session in self._sessions.items() if session.is_accepted]
 
+    def get_accepted_sessions(self) -> list[Session]:
+        return [session for session in self._sessions.values() if session.is_accepted]
+
+    def select_accepted_ids(self, hospital_ids: Iterable[int]) -> list[int]:
+        return sorted(key for key in hospital_ids if key in self._sessions and self._sessions[key].is_accepted)
+
     def get_receiving_ids(self, now: float) -> set[int]:
         self._receiving_until = {key: until for key, until in self._receiving_until.items() if now < until}
         return set(self._receiving_until)
-
-    def get_pending_hellos(self) -> list[tuple[int, Hello]]:
-        return list(self._pending_hellos.items())
 
     def get_boot_nonces(self, hospital_ids: Iterable[int]) -> dict[int, bytes]:
         return {hospital_id: self._sessions[hospital_id].hello.boot_nonce for hospital_id in sorted(hospital_ids)}
@@ -160,12 +183,6 @@ class Sessions:
     def select_planned_ids(self, plan: RoundPlan) -> list[int]:
         return [hospital_id for hospital_id in sorted(plan.layout.member_ids) if self.has_plan(hospital_id, plan)]
 
-    def record_round_end(self, round_id: int) -> None:
-        for session in self._sessions.values():
-            session.round_ids.discard(round_id)
-
-    def record_acceptance(self, hospital_id: int) -> Hello | None:
-        """Return the Hello that the SessionAccepted answers, or None if it follows a job or roster change."""
-        session = self._sessions[hospital_id]
-        session.is_accepted, session.roster_version = True, self.roster.version
-        return self._pending_hellos.pop(hospital_id, None)
+    def record_round_end(self, plan: RoundPlan) -> None:
+        for hospital_id in self._sessions.keys() & plan.layout.member_ids:
+            self._sessions[hospital_id].round_ids.discard(plan.round_id)

@@ -55,13 +55,21 @@ class Traffic:
         }
 
     def record_open(self, member_ids: Collection[int], value_count: int) -> None:
+        """Each sample covers a round of the largest job, during which the silences are longest."""
+        if value_count < self._value_count:
+            return
         if value_count > self._value_count:
-            self.reset_measurements(value_count)
+            self._reset_measurements(value_count)
         else:
             self._usual_silences_s.append(median(self._peak_silences_s.get(key, 0.0) for key in member_ids))
         self._peak_silences_s = {}
 
-    def reset_measurements(self, value_count: int = 0) -> None:
+    def limit_value_count(self, value_count: int) -> None:
+        """No running job has had a round above `value_count`."""
+        if value_count < self._value_count:
+            self._reset_measurements(0)
+
+    def _reset_measurements(self, value_count: int) -> None:
         self._value_count = value_count
         self._usual_silences_s.clear()
 

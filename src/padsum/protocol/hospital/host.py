@@ -1,0 +1,26 @@
+"""What a hospital's state machine asks of its site, for all jobs. Every call runs on the protocol's thread."""
+
+from collections.abc import Mapping
+from typing import Any, Protocol
+
+from padsum.protocol.costs import SiteCosts
+from padsum.protocol.hospital.updates import Updates
+from padsum.protocol.messages import Abstention, BudgetReport, JobOffer
+from padsum.protocol.model import Model
+
+
+class JobHost(Protocol):
+    def load_model(self, data: Any, /) -> Model: ...
+
+    def create_updates(self, job_id: str) -> Updates: ...
+
+    def get_abstention(self, job: Model | JobOffer | None) -> Abstention | None:
+        """Return the administrator's decision on `job`, or with None the one on all jobs."""
+
+    def get_import_id(self, job: Model | JobOffer) -> str:
+        """Return the random revision of the data set that `job` reads here, or an empty string."""
+
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
+        """Take the record of all of the log's jobs, which includes the uploads of this hospital's other processes."""
+
+    def build_budget_report(self) -> BudgetReport: ...

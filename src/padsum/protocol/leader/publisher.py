@@ -1,0 +1,105 @@
+"""Decides who gets one job's description, sums and models.
+
+Its cohort gets the description. Only the members that have subscribed get sums and models. Every other hospital gets
+the log entries, which hold neither.
+"""
+
+from collections.abc import Iterable
+
+from padsum.protocol.history import ModelHistory
+from padsum.protocol.leader.effects import Effect, Send
+from padsum.protocol.leader.sessions import Session, Sessions
+from padsum.protocol.leader.subscriptions import Subscription, Subscriptions
+from padsum.protocol.log import JobState
+from padsum.protocol.messages import HolderProbe, JobAccepted, JobOffer, JobRemoved, LogHead, Publish, Status, Subscribe
+from padsum.protocol.round_messages import Abandon
+
+# A returning hospital that lacks no more than this is planned for without waiting for its first Status.
+MAX_QUICK_CATCH_UP_BYTES = 2**19
+
+
+class JobPublisher:
+    """Methods return their effects."""
+
+    def __init__(self, job_id: str, sessions: Sessions, subscriptions: Subscriptions) -> None:
+        self._job_id = job_id
+        self._sessions = sessions
+        self._subscriptions = subscriptions
+        self._offer: JobOffer | None = None
+
+    def offer_job(self, hospital_ids: Iterable[int]) -> list[Effect]:
+        member_ids = sorted(self._subscriptions.cohort_ids.intersection(hospital_ids))
+        return [Send(member_ids, self._offer)] if self._offer is not None and member_ids else []
+
+    def publish_change(self, job: JobState, history: ModelHistory, former_member_ids: Iterable[int]) -> list[Effect]:
+        """Call this once `subscriptions` has the job's new cohort."""
+        subscribers, removed_ids = (
+            self._subscriptions.by_hospital,
+            self._sessions.select_accepted_ids(former_member_ids),
+        )
+        self._offer = JobOffer(self._job_id, history.model.describe_job(), job.status)
+        effects = self.offer_job(self._list_other_ids())
+        if removed_ids:
+            effects.append(Send(removed_ids, JobRemoved(self._job_id)))
+        for hospital_id, subscription in subscribers.items():
+            effects += self._build_catch_up(hospital_id, subscription, job, history, "")
+        return effects
+
+    def subscribe_hospital(
+        self, session: Session, request: Subscribe, job: JobState, history: ModelHistory
+    ) -> list[Effect]:
+        """The last model of an ended job is only for the sites that a saved round has listed."""
+        hospital_id, subscriptions = session.hospital_id, self._subscriptions
+        subscriptions.remove_hospital(hospital_id)
+        is_late = job.is_ended and job.included_round_ids.keys().isdisjoint(session.site_ids)
+        if hospital_id not in subscriptions.cohort_ids or is_late:
+            return [Send([hospital_id], JobRemoved(self._job_id))]
+        subscription = subscriptions.add_subscription(hospital_id, request)
+        return self._build_catch_up(hospital_id, subscription, job, history, request.ready_task_id)
+
+    def publish_outcome(self, round_id: int, outcome: Publish | Abandon) -> list[Effect]:
+        """Call this after `Subscriptions.record_round_end`."""
+        effects: list[Effect]
+        if isinstance(outcome, Abandon):
+            effects = [Send(self._sessions.get_accepted_ids(), outcome)]
+        else:
+            effects = [Send(list(self._subscriptions.by_hospital), outcome), *self.publish_head(LogHead(outcome.entry))]
+        if probed_ids := [key for key, item in self._subscriptions.probed_round_ids.items() if item == round_id]:
+            effects.append(Send(probed_ids, HolderProbe(self._job_id, round_id)))
+        return effects
+
+    def publish_head(self, head: LogHead) -> list[Effect]:
+        return [Send(other_ids, head)] if (other_ids := self._list_other_ids()) else []
+
+    def _list_other_ids(self) -> list[int]:
+        return [key for key in self._sessions.get_accepted_ids() if key not in self._subscriptions.by_hospital]
+
+    def _build_catch_up(
+        self, hospital_id: int, subscription: Subscription, job: JobState, history: ModelHistory, ready_task_id: str
+    ) -> list[Effect]:
+        """Return the JobAccepted, preceded by the snapshot and the steps that it refers to."""
+        snapshot, steps = history.get_catch_up(subscription.model_digest)
+        acceptance = JobAccepted(
+            self._job_id,
+            subscription.number,
+            job.version,
+            job.version_entry,
+            job.status,
+            ended_round_id=job.ended_round_id,
+            closed_round_count=job.closed_round_count,
+            included_round_ids=job.included_round_ids.get(hospital_id, ()),
+            import_ids=_get_import_ids(job, hospital_id, subscription.import_id),
+            step_count=len(steps),
+        )
+        subscription.model_digest, subscription.status = job.version.digest, None
+        is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
+        if ready_task_id and is_nearly_current:
+            subscription.status = Status(self._job_id, job.ended_round_id, ready_task_id, is_ready=True)
+        return [Send([hospital_id], message) for message in (snapshot, *steps, acceptance) if message is not None]
+
+
+def _get_import_ids(job: JobState, hospital_id: int, import_id: str) -> tuple[str, ...]:
+    """A site that has joined again has read its data set `import_id` under a former hospital ID."""
+    if own_ids := job.import_ids.get(hospital_id):
+        return own_ids
+    return (import_id,) if import_id and any(import_id in ids for ids in job.import_ids.values()) else ()

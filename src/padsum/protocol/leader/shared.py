@@ -1,0 +1,29 @@
+"""What all jobs of one term share."""
+
+from dataclasses import dataclass, field
+
+from padsum.masking.policy import Policy
+from padsum.protocol.deadlines import DeadlineQueue
+from padsum.protocol.leader.health import HospitalHealth
+from padsum.protocol.leader.rounds import LeaderRound
+from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.leader.traffic import Traffic
+from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import StockTable
+
+
+@dataclass(frozen=True)
+class SharedState:
+    term: int
+    policy: Policy
+    settings: RoundSettings
+    checkpoint_period: int
+    sessions: Sessions
+    traffic: Traffic
+    stock: StockTable
+    health: HospitalHealth
+    # By round ID: the active rounds of all jobs, oldest first, and the job of each round that still takes messages.
+    rounds: dict[int, LeaderRound] = field(default_factory=dict)
+    round_job_ids: dict[int, str] = field(default_factory=dict)
+    # When each job needs its next poll.
+    job_deadlines: DeadlineQueue[str] = field(default_factory=DeadlineQueue)
