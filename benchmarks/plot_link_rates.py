@@ -10,7 +10,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 import numpy as np
 
-from padsum.cli.plan_report import create_sizer
+from padsum.keys.job_sizes import create_sizer
 from padsum.learning.job import create_vector_job
 from padsum.masking.policy import create_policy
 from padsum.scheduling.budget import Conditions, compute_budget

@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-from collections.abc import Callable
 from functools import cache
 
 import msgspec
@@ -11,30 +10,25 @@ from msgspec.structs import replace
 
 from padsum.config.link_table import LinkRates
 from padsum.formatting import MAX_NAMED_COUNT
-from padsum.keys.link import MAC_KEY_BYTES
-from padsum.learning.encoding import STATISTIC_LENGTH, build_quantizer, get_training_task, plan_encoding
-from padsum.learning.job import JobSpec, create_vector_job
-from padsum.learning.privacy.accounting import compute_cost_limit
-from padsum.learning.progress import JobProgress
+from padsum.keys.job_sizes import (
+    COORDINATE_FRACTIONS,
+    compute_usable_lifetime,
+    create_progress,
+    create_sizer,
+    create_task_sizer,
+)
+from padsum.learning.encoding import STATISTIC_LENGTH
+from padsum.learning.job import JobSpec
 from padsum.learning.quantizer import INT8_BOUND
-from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
-from padsum.masking.width import narrow_for_deviation
-from padsum.protocol.leader.timing import Timing
-from padsum.protocol.leader.traffic import Traffic
-from padsum.protocol.leader.widths import WidthController
-from padsum.scheduling.availability import AvailabilityTable
 from padsum.scheduling.budget import Budget, Conditions, choose_sparse_degree, compute_budget
 from padsum.scheduling.decisions import PadSizer
-from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
+from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.upgrades import choose_upgrades
 
-COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
 # At full speed, a dropout is assumed to be ready again this long after its round has opened.
 DROPOUT_ABSENCE_S = 1.4
-# A pad from a standard device also takes its MAC key, and half of a key of 1,024 bits.
-BUFFERED_PAD_OVERHEAD_BYTES = MAC_KEY_BYTES + 64
 # A smaller gain is within the noise of the simulation.
 MIN_UPGRADE_GAIN = 0.01
 
@@ -100,45 +94,6 @@ class PlanReport(msgspec.Struct, frozen=True):
     upgraded_updates_per_hour: float | None
     downtime_fraction: float
     has_standard_devices: bool
-
-
-def create_sizer(job: JobSpec, policy: Policy, is_buffered: bool = False, *, is_first_round: bool = False) -> PadSizer:
-    """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head.
-
-    With `is_first_round`, the field is the wider one of a leader that has not yet saved a sum of the job.
-    """
-    vector_job = create_vector_job(job.parameter_count, job.rounds)
-    vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
-    progress, task = _create_progress(vector_job), get_training_task(vector_job)
-
-    @cache
-    def narrow_task(contributor_count: int) -> Task:
-        encoding = plan_encoding(progress, contributor_count - policy.collusion_threshold)
-        deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
-        if is_first_round:
-            return WidthController().narrow_task(task, contributor_count, deviation)
-        return narrow_for_deviation(task, deviation)
-
-    return _create_task_sizer(narrow_task, is_buffered)
-
-
-def _create_task_sizer(get_task: Callable[[int], Task], is_buffered: bool) -> PadSizer:
-    overhead_bytes = BUFFERED_PAD_OVERHEAD_BYTES * is_buffered
-    return lambda count, holder_count, stripe_count: (
-        overhead_bytes + compute_pad_bytes(get_task(count), count, holder_count, stripe_count)
-    )
-
-
-def _create_progress(job: JobSpec) -> JobProgress:
-    return JobProgress(job, "0", compute_cost_limit(job.privacy.epsilon, job.privacy.delta))
-
-
-def _compute_usable_lifetime(job: JobSpec, policy: Policy, interval_s: float, lifetime_s: float) -> float:
-    """Return the age up to which a new leader counts key as stock. The interval and the update raise its timeout."""
-    timing = Timing(RoundSettings(interval_s=interval_s), AvailabilityTable(), Traffic())
-    value_count = max(math.ceil(job.parameter_count / job.block_count), STATISTIC_LENGTH)
-    timing.is_key_expiring = True
-    return lifetime_s - STOCK_LIFETIME_FACTOR * timing.choose_timeout(value_count, policy.min_participants, lifetime_s)
 
 
 def _describe_budget(budget: Budget, links: LinkRates, rate_factor: float, does_key_expire_first: bool) -> SchemeReport:
@@ -207,7 +162,7 @@ def build_report(
             links.rates, policy, settings, sizer, dataclasses.replace(conditions, absence_s=absence_s)
         )
 
-    statistic_sizer = _create_task_sizer(lambda _: Task("", STATISTIC_LENGTH, INT8_BOUND), conditions.has_split_pools)
+    statistic_sizer = create_task_sizer(lambda _: Task("", STATISTIC_LENGTH, INT8_BOUND), conditions.has_split_pools)
 
     @cache
     def simulate_statistic_round(settings: RoundSettings) -> float:
@@ -237,7 +192,7 @@ def build_report(
         first_sizer = create_sizer(compressed_job, policy, conditions.has_split_pools, is_first_round=True)
         first_round_factor = max(first_sizer(count, 0, 1) / sizer(count, 0, 1), 1)
         paced_lifetime_s, unpaced_lifetime_s = (
-            _compute_usable_lifetime(compressed_job, policy, interval_s, lifetime_s) for interval_s in (cadence_s, 0)
+            compute_usable_lifetime(compressed_job, policy, interval_s, lifetime_s) for interval_s in (cadence_s, 0)
         )
         longest_paced_s, longest_unpaced_s = (
             max(first_round_factor * period_s, statistic_period_s) for period_s in (paced_period_s, budget.period_s)
@@ -284,7 +239,7 @@ def build_report(
         round_count=job.rounds,
         epsilon=job.privacy.epsilon,
         delta=job.privacy.delta,
-        noise_multiplier=_create_progress(job).noise_multiplier,
+        noise_multiplier=create_progress(job).noise_multiplier,
         recommended_coordinate_fraction=recommended_fraction,
         key_bits_per_value=8 * sizer(count, 0, 1) / value_count,
         upgrades=upgrades,

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
+from padsum.scheduling.capacity import INDEPENDENT_LINKS, CapacityGroup, SharedCapacity
 from padsum.scheduling.network import GroupIndex, Indexes, Mask, Network
 from padsum.scheduling.planner import LinkDemand
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
@@ -102,5 +102,8 @@ class GroupTable:
             group_usages_s=used_bytes / rates,
         )
 
+    def list_groups(self, hospital_ids: Sequence[int]) -> tuple[CapacityGroup, ...]:
+        return self._capacity.list_groups(hospital_ids, self._draw_limits)
+
     def _build_index(self, hospital_ids: Indexes, hub_count: int) -> GroupIndex:
-        return GroupIndex(self._capacity.list_groups(hospital_ids.tolist(), self._draw_limits), hospital_ids, hub_count)
+        return GroupIndex(self.list_groups(hospital_ids.tolist()), hospital_ids, hub_count)

@@ -92,6 +92,7 @@ class _ReportedLinks:
         self.rates = np.zeros(len(peer_ids))
         self.decay_rates = np.zeros(len(peer_ids))
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
+        self.peak_rates = np.zeros(len(peer_ids))
         self.usages_s = np.zeros(len(peer_ids))
         # Whether `pool_bytes` is a measurement without debits, from which growth and decay can be derived.
         self._is_measured = False
@@ -130,6 +131,7 @@ class _ReportedLinks:
         self.capacity_bytes[exceeds_capacity | (rates == 0)] = np.inf
         if exceeds_capacity.any():
             self._saturation_s = min(2 * self._saturation_s, MAX_SATURATION_S)
+        self.peak_rates = np.maximum(self.peak_rates, rates)
         self.pool_bytes, self.rates, self.reported_at, self._is_measured = pool_bytes, rates, now, not debits
 
     def _assign_debits(self, debits: Floats) -> Floats:
@@ -314,6 +316,19 @@ class StockTable:
         )
         network = self.groups.add_groups(replace(network, usages_s=matrices[4]), job)
         return replace(network, is_split=matrices[5] > 0, imbalance_bytes=matrices[6]) if has_split_link else network
+
+    def get_peak_rates(self, hospital_ids: list[int], hub_count: int) -> Floats | None:
+        """Return the highest reported rate from each of the sorted `hospital_ids` to each hub, or None without any.
+
+        No outage lowers them: a link that has yet to report a rate counts with the median of the others.
+        """
+        rates = np.zeros((len(hospital_ids), hub_count))
+        for column, hub_id in enumerate(hospital_ids[:hub_count]):
+            if links := self._links_by_reporter.get(hub_id):
+                is_known = np.isin(links.peer_ids, hospital_ids)
+                rates[np.searchsorted(hospital_ids, links.peer_ids[is_known]), column] = links.peak_rates[is_known]
+        rates[:hub_count] += rates[:hub_count].T.copy()
+        return np.where(rates > 0, rates, np.median(rates[rates > 0])) if rates.any() else None
 
     def export_state(self) -> bytes:
         """Return what a successor cannot learn from the first reports: the links of hospitals that have a full one."""

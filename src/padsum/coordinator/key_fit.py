@@ -1,0 +1,87 @@
+"""Decides whether a job fits the key links, alone and beside the running jobs."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from padsum.errors import ConfigError
+from padsum.keys.job_sizes import COORDINATE_FRACTIONS, compute_usable_lifetime, create_sizer
+from padsum.learning.encoding import get_block_length
+from padsum.learning.job import JobSpec
+from padsum.masking.policy import Policy
+from padsum.protocol.leader.machine import Leader
+from padsum.scheduling.admission import JobDemand, build_empty_network, compute_paced_load, estimate_demand
+from padsum.scheduling.capacity import CapacityGroup
+from padsum.scheduling.network import Floats
+from padsum.scheduling.settings import RoundSettings
+
+
+@dataclass(frozen=True)
+class KeyCapacity:
+    """The links' usual capacity, and the running jobs' demands. It shares no mutable state with the leader."""
+
+    policy: Policy
+    settings: RoundSettings
+    hospital_ids: list[int]
+    rates: Floats
+    groups: tuple[CapacityGroup, ...]
+    lifetime_s: float
+    demands: list[JobDemand]
+
+    def check_job(self, job: JobSpec, interval_s: float) -> str | None:
+        """Raise ConfigError if no round of `job` can ever fit. Return a warning if paced jobs would be late."""
+        if len({*self.hospital_ids} & {*(job.cohort_ids or self.hospital_ids)}) < self.policy.min_participants:
+            return None  # The hospitals keep its rounds from opening, and the key does not.
+        if self._estimate_demand(job, interval_s, is_first_round=True) is None:
+            raise ConfigError(
+                f"the key links can never hold a round of {get_block_length(job):,} values, because their key expires "
+                f"after lifetime_s={self.lifetime_s:g}; {self._suggest_setting(job, interval_s)}"
+            )
+        if (demand := self._estimate_demand(job, interval_s, is_first_round=False)) is None:
+            return None
+        network = build_empty_network(self.hospital_ids, self.rates, self.groups, self.lifetime_s)
+        load = compute_paced_load(network, [*self.demands, demand])
+        if load.utilization <= 1:
+            return None
+        problem = f"the paced jobs need {load.utilization:.0%} of the key of {load.description}"
+        if not interval_s:
+            return f"{problem}, so little or none of it is left for this job"
+        return (
+            f"with this job, {problem}, so those above their fair share will be late. "
+            f"The key of its round takes {demand.period_s:.3g} s, at interval_s={interval_s:g}"
+        )
+
+    def _estimate_demand(self, job: JobSpec, interval_s: float, *, is_first_round: bool) -> JobDemand | None:
+        usable_lifetime_s = compute_usable_lifetime(job, self.policy, interval_s, self.lifetime_s)
+        network = build_empty_network(self.hospital_ids, self.rates, self.groups, usable_lifetime_s)
+        trained_count = min(get_block_length(job) * job.block_count, job.parameter_count)
+        sizer = create_sizer(job, self.policy, is_first_round=is_first_round, parameter_count=trained_count)
+        settings = replace(self.settings, interval_s=interval_s)
+        return estimate_demand(network, self.policy, settings, sizer, job.cohort_ids)
+
+    def _suggest_setting(self, job: JobSpec, interval_s: float) -> str:
+        for fraction in (item for item in COORDINATE_FRACTIONS if item < job.coordinate_fraction):
+            if self._estimate_demand(replace(job, coordinate_fraction=fraction), interval_s, is_first_round=True):
+                return f"it would fit with job.coordinate_fraction = {fraction:g}"
+        return "no job.coordinate_fraction would fit either, so it needs a smaller model or faster links"
+
+
+def capture_key_capacity(
+    leader: Leader, policy: Policy, settings: RoundSettings, excluded_job_id: str | None = None
+) -> KeyCapacity | None:
+    """Return None before any link has reported a rate. `excluded_job_id` is a running job that is being changed."""
+    hospital_ids, hub_ids = sorted(leader.sessions.member_ids), leader.sessions.roster.hub_ids
+    hub_count = len(hospital_ids) if hub_ids is None else int(np.isin(hospital_ids, hub_ids).sum())
+    if (rates := leader.stock.get_peak_rates(hospital_ids, hub_count)) is None:
+        return None
+    schedulers = [job.scheduler for job_id, job in leader.jobs.items() if job_id != excluded_job_id]
+    demands = [
+        JobDemand(scheduler.key_demand, scheduler.period_s, scheduler.settings.interval_s)
+        for scheduler in schedulers
+        if scheduler.key_demand is not None
+    ]
+    lifetimes_s = leader.sessions.get_key_lifetimes().by_hospital_s
+    lifetime_s = max(lifetimes_s[np.isfinite(lifetimes_s)].tolist(), default=np.inf)
+    groups = leader.stock.groups.list_groups(hospital_ids)
+    return KeyCapacity(policy, settings, hospital_ids, rates, groups, lifetime_s, demands)
