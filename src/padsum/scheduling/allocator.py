@@ -164,7 +164,7 @@ def _get_reserved_fraction(job: _Job, later: _Job, now: float) -> float:
     """Return the part of its next round's key that `job` may keep from `later`."""
     if job.priority is later.priority and job.priority is not Priority.WITHIN_SHARE:
         # The reservation grows as the later job takes key, so both get their shares without a gap.
-        return (later.virtual_time - job.virtual_time) / job.virtual_cost
+        return (later.virtual_time + later.virtual_cost - job.virtual_time) / job.virtual_cost
     scheduler = job.scheduler
     if job.priority is Priority.WITHIN_SHARE and later.priority is not Priority.WITHIN_SHARE:
         accumulation_s = 2 * scheduler.period_s
