@@ -3,12 +3,13 @@
 import pytest
 
 from padsum.protocol.leader.lateness import LatenessMonitor
+from padsum.scheduling.intervals import IntervalGrid
 from tests.protocol.scripting import Script
 
 
 def list_verdicts(periods_s):
     """Return the lateness of a job with an interval of 10 s, just before and after each of its rounds is saved."""
-    monitor, now, verdicts = LatenessMonitor(10), 0.0, []
+    monitor, now, verdicts = LatenessMonitor(IntervalGrid(10)), 0.0, []
     monitor.start_intervals(now)
     for period_s in periods_s:
         monitor.record_delay("key", "waiting for key", now)
@@ -21,7 +22,7 @@ def list_verdicts(periods_s):
 
 
 def test_uneven_rounds_that_fill_their_intervals_are_never_late():
-    assert not any(list_verdicts([1, *[10.2, 15, 5.5] * 100]))
+    assert not any(list_verdicts([1, *[10.2, 15, 4.8] * 100]))
 
 
 @pytest.mark.parametrize("periods_s", [[12], [15], [125], [125, 10], [125, 10, 10]])

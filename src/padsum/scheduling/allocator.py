@@ -14,7 +14,7 @@ import numpy as np
 
 from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.network import STOCK_HORIZON_S
-from padsum.scheduling.reservations import KeyDemand, KeyPools, Reservation
+from padsum.scheduling.reservations import KeyPools, Reservation
 from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.shares import compute_served_fractions
 
@@ -82,7 +82,7 @@ class KeyAllocator:
     def remove_job(self, job_id: str) -> None:
         if (job := self._jobs.pop(job_id, None)) is not None:
             job.scheduler.release_demand()
-        self._shares_due_at = -math.inf
+            self._shares_due_at = -math.inf
 
     def sort_jobs(self, job_ids: Iterable[str], now: float) -> list[str]:
         self._update_priorities(now)
@@ -105,13 +105,14 @@ class KeyAllocator:
             job_count=len(self._jobs),
         )
 
-    def record_open(self, job_id: str, demand: KeyDemand, now: float) -> None:
+    def record_open(self, job_id: str, now: float) -> None:
+        """Call this after the scheduler's `reserve_round`."""
         decay = math.exp((self._opened_at - now) / STOCK_HORIZON_S)
         for job in self._jobs.values():
             job.recent_bytes *= decay
         job = self._jobs[job_id]
-        job.recent_bytes += demand.total_bytes
-        job.virtual_time += demand.total_bytes / job.weight
+        job.recent_bytes += job.virtual_cost * job.weight
+        job.virtual_time += job.virtual_cost
         job.opened_at = self._opened_at = now
         self._recent_jobs[job.is_paced].append(job)
         self._limit_credit(job.is_paced)

@@ -15,7 +15,6 @@ from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import PadSizer, PlannedRound, RoundResult, Wait
 from padsum.scheduling.failures import get_max_spare_count
 from padsum.scheduling.network import Floats, Mask, list_pads
-from padsum.scheduling.reservations import KeyDemand
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulated_links import SimulatedLinks
@@ -238,8 +237,11 @@ class Simulation:
     def _report_stock(self, is_live: Mask) -> None:
         is_due = self.now >= self._reported_at + self.environment.report_interval_s
         required_bytes = 2 * max((job.scheduler.required_pad_bytes for job in self._running_jobs.values()), default=0)
+        unreported = [job.scheduler for job in self._running_jobs.values() if job.scheduler.unreported_ids]
         for hospital_id in np.flatnonzero(is_live & (is_due | (self.live_at > self._reported_at))).tolist():
             self._links.report_stock(self._stock, hospital_id, required_bytes, self.now)
+            for scheduler in unreported:
+                scheduler.record_stock_report(hospital_id)
         if is_due:
             self._reported_at = self.now
 
@@ -261,7 +263,7 @@ class Simulation:
         stripe_count = max(holder_count - layout.spare_count - layout.skip_limit - self.policy.collusion_threshold, 1)
         pad_bytes = sizer(len(layout.contributor_ids), holder_count, stripe_count)
         job.scheduler.reserve_round(round_id, layout, pad_bytes, self.now)
-        self.allocator.record_open(job.spec.name, KeyDemand(layout, pad_bytes), self.now)
+        self.allocator.record_open(job.spec.name, self.now)
         self._links.draw_key(self._compute_sent_bytes(layout, pad_bytes))
         for hospital_id in layout.member_ids:
             self._stock.record_draws(hospital_id, [round_id])

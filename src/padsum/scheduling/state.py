@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from padsum.errors import PadsumError
+from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.failures import RoundFailures
 from padsum.scheduling.scheduler import Scheduler
 
@@ -85,3 +86,14 @@ def import_scheduler_state(scheduler: Scheduler, memory: SchedulerState, exporte
     scheduler.quorum.cycle_s, scheduler.quorum.ready_fraction = memory.cycle_s, memory.ready_fraction
     scheduler.quorum.sample_count = max(len(memory.durations_s), 1)
     scheduler.period_s, scheduler.required_pad_bytes = memory.period_s, memory.required_pad_bytes
+
+
+def inherit_failures(scheduler: Scheduler, donor: Scheduler) -> None:
+    """Give a new job what another knows of the hospitals' failures. Its durations and its key are its own."""
+    rows, donor_rows = scheduler.availability.rows, donor.availability.rows
+    ids = list(set(scheduler.availability.member_ids).intersection(donor.availability.member_ids))
+    rows["failure_rate"][ids] = donor_rows["failure_rate"][ids]
+    absent_ids = np.array(ids, np.intp)[donor_rows["state"][ids] == HospitalState.ABSENT]
+    rows["failed_at"][absent_ids] = np.fmin(rows["failed_at"][absent_ids], donor_rows["failed_at"][absent_ids])
+    scheduler.availability.outages_s.extend(donor.availability.outages_s)
+    scheduler.failures.rounds.extend(donor.failures.rounds)

@@ -72,7 +72,7 @@ class StatusBuilder:
         status = _add_leader_fields(status, term.leader, include_links, now)
         status = replace(status, aggregators=tuple(self._list_aggregators()))
         if not status.replication.waiting_for:
-            cause, reason = _describe_wait(status, term.leader)
+            cause, reason = _describe_wait(status, term.leader, now)
             status = replace(status, waiting_cause=cause, waiting_for=reason)
         return add_verdict(status, self._collect_findings(term, status.job_state == "running", now))
 
@@ -181,7 +181,7 @@ def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: 
     )
 
 
-def _describe_wait(status: FederationStatus, leader: Leader) -> tuple[str, str]:
+def _describe_wait(status: FederationStatus, leader: Leader, now: float) -> tuple[str, str]:
     if leader.storage_problem:
         return "replication", leader.storage_problem
     if status.active_rounds:
@@ -192,4 +192,4 @@ def _describe_wait(status: FederationStatus, leader: Leader) -> tuple[str, str]:
         return "job", "the job has finished" if status.is_job_finished else f"the job is {status.job_state}"
     if leader.job.wait is None:
         return "round", "the next round is opening"
-    return leader.job.wait.cause.value, leader.job.wait.reason
+    return leader.job.wait.cause.value, leader.job.wait.get_reason(now)

@@ -1,7 +1,8 @@
-"""Decides which job plans its next round."""
+"""Lets the jobs that are due plan their next round, in the key allocator's order."""
 
 import math
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 
 from padsum.protocol.deadlines import DeadlineQueue
 from padsum.protocol.leader.effects import Commit, Effect, Send
@@ -10,23 +11,48 @@ from padsum.protocol.leader.round_ids import RoundIds
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import StockLifetime
+from padsum.scheduling.allocator import KeyAllocator
 from padsum.scheduling.decisions import Wait
-from padsum.scheduling.settings import MAX_RETRY_S, STOCK_LIFETIME_FACTOR
+from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR
+
+# A decision may take milliseconds. Messages are read between polls, also while a hundred jobs are due.
+MAX_DECISIONS_PER_POLL = 4
+
+
+@dataclass
+class _RunningJob:
+    weight: float
+    interval_s: float
+    # Of its last plan.
+    timeout_s: float = 0.0
 
 
 class RoundOpener:
-    """The job that has been due the longest plans first."""
+    """A job is looked at only after an input of its own, or at the time that its last decision has computed."""
 
     def __init__(self, shared: SharedState, round_ids: RoundIds) -> None:
-        self.deadline = math.inf
+        self.allocator = KeyAllocator()
         self._shared = shared
         self._round_ids = round_ids
         self._due_times = DeadlineQueue[str]()
-        self._timeouts_s: dict[str, float] = {}
+        self._running_jobs: dict[str, _RunningJob] = {}
+        # The jobs whose last decision lacked a stock report.
+        self._unreported_jobs: dict[str, JobCoordinator] = {}
+
+    @property
+    def deadline(self) -> float:
+        return max(self._due_times.deadline, self._round_ids.available_at)
 
     def remove_job(self, job_id: str) -> None:
         self._due_times.set_deadline(job_id, math.inf)
-        self._timeouts_s.pop(job_id, None)
+        self._running_jobs.pop(job_id, None)
+        self._unreported_jobs.pop(job_id, None)
+        self.allocator.remove_job(job_id)
+
+    def handle_stock_report(self, hospital_id: int) -> None:
+        for job in self._unreported_jobs.values():
+            if job.scheduler.record_stock_report(hospital_id):
+                job.request_poll()
 
     def poll(
         self,
@@ -39,33 +65,55 @@ class RoundOpener:
         """`changed_jobs` have had an input or a deadline since the last call."""
         effects: list[Effect] = []
         for job in changed_jobs:
-            self._due_times.set_deadline(job.job_id, now)
-        for job_id in self._due_times.pop_due_keys(now):
-            if (job := jobs[job_id]).is_running(state) and may_open(job):
-                if block := self._round_ids.request_block(state):
-                    effects.append(Commit(block))
-                effects += self._schedule_round(job, now)
-            else:
-                job.wait = None
-                self.remove_job(job_id)
-        self.deadline = self._due_times.deadline
+            if self._update_job(job, state, may_open, now) and (block := self._round_ids.request_block(state)):
+                effects.append(Commit(block))
+        if now < self.deadline:
+            return effects
+        for index, job_id in enumerate(self.allocator.sort_jobs(self._due_times.pop_due_keys(now), now)):
+            job = jobs[job_id]
+            has_turn = index < MAX_DECISIONS_PER_POLL and now >= self._round_ids.available_at
+            if has_turn and may_open(job) and now >= job.get_slot_time():
+                effects += self._plan_round(job, now)
+                job.record_delay(state, "", now)
+            self._update_job(job, state, may_open, now)
         return effects
 
-    def _schedule_round(self, job: JobCoordinator, now: float) -> list[Effect]:
-        round_ids, sessions = self._round_ids, self._shared.sessions
-        if now < (slot_at := job.get_slot_time()):
+    def _update_job(
+        self, job: JobCoordinator, state: LogState, may_open: Callable[[JobCoordinator], bool], now: float
+    ) -> bool:
+        """Adopt the job's schedule, set the time of its next decision, and return whether it may open rounds."""
+        job_id, scheduler = job.job_id, job.scheduler
+        is_permitted = job.is_running(state) and may_open(job)
+        due_at = job.get_slot_time() if is_permitted else math.inf
+        if now < due_at:
             job.wait = None
-        if now < (due_at := max(slot_at, job.planner.next_decision_at, round_ids.available_at)):
-            self._due_times.set_deadline(job.job_id, due_at)
-            return []
+            scheduler.release_reservation()
+        if not job.is_running(state):
+            self.remove_job(job_id)
+            return False
+        schedule = state.get_job(job_id).weight, scheduler.settings.interval_s
+        if (running := self._running_jobs.get(job_id)) is None or (running.weight, running.interval_s) != schedule:
+            self._running_jobs[job_id] = _RunningJob(*schedule)
+            self.allocator.set_job(job_id, scheduler, schedule[0])
+        self._due_times.set_deadline(job_id, due_at if job.wait is None else scheduler.get_decision_time(job.wait))
+        return is_permitted
+
+    def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
+        sessions, job_id = self._shared.sessions, job.job_id
         effects: list[Effect] = []
-        timeout_s = self._timeouts_s[job.job_id] = job.choose_timeout()
-        if sessions.stock_lifetime_s != (lifetime_s := STOCK_LIFETIME_FACTOR * max(self._timeouts_s.values())):
+        timeout_s = self._running_jobs[job_id].timeout_s = job.choose_timeout()
+        # The jobs share one stock report, which counts only the key that outlives any of their plans.
+        lifetime_s = STOCK_LIFETIME_FACTOR * max(item.timeout_s for item in self._running_jobs.values())
+        if sessions.stock_lifetime_s != lifetime_s:
             sessions.stock_lifetime_s = lifetime_s
             effects.append(Send(sessions.get_accepted_ids(), StockLifetime(lifetime_s)))
-        if isinstance(decision := job.plan_round(round_ids.peek_id(), timeout_s, now), Wait):
-            retry_at = min(decision.retry_at, now + MAX_RETRY_S)
-            self._due_times.set_deadline(job.job_id, max(retry_at, job.planner.next_decision_at))
+        decision = job.plan_round(self._round_ids.peek_id(), timeout_s, self.allocator.allocate_key(job_id, now), now)
+        self._unreported_jobs.pop(job_id, None)
+        if isinstance(decision, Wait):
+            if job.scheduler.unreported_ids:
+                self._unreported_jobs[job_id] = job
             return effects
-        round_ids.assign_id(now)
-        return effects + job.open_round(decision, now)
+        self._round_ids.assign_id(now)
+        effects += job.open_round(decision, now)
+        self.allocator.record_open(job_id, now)
+        return effects

@@ -28,7 +28,7 @@ from padsum.protocol.leader.sessions import Session
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundClosed, RoundSaved
+from padsum.protocol.log import Entry, JobState, LogState, RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.messages import (
     HolderProbe,
     JobRemoved,
@@ -47,7 +47,7 @@ from padsum.protocol.round_messages import (
 )
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.readiness import OVERDUE_FACTOR
-from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.state import SchedulerState, export_scheduler_state, import_scheduler_state
 
 
@@ -75,7 +75,7 @@ class JobCoordinator:
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
-        self.lateness = LatenessMonitor(shared.settings.interval_s)
+        self.lateness = LatenessMonitor(self.scheduler.grid)
         # The base-2 logarithm of the last plan's prime.
         self.field_bits: float | None = None
         # How long the last round took, from its plan to its last entry.
@@ -93,6 +93,8 @@ class JobCoordinator:
         self._overlap = Overlap.NONE
         self._round_outcome = "the first round has not ended"
         self._lost_key = LostKey(state, job_id)
+        # The interval and the `scheduled_wall_time` that the scheduler's grid follows.
+        self._schedule: tuple[float, float | None] | None = None
 
     @property
     def round(self) -> LeaderRound | None:
@@ -112,11 +114,11 @@ class JobCoordinator:
     ) -> list[Effect]:
         """Continue the rounds and the interval of an earlier leader. A round without a masked sum is abandoned."""
         job = state.get_job(self.job_id)
-        if wall_time is not None and job.saved_wall_time is not None:
-            self.scheduler.inherit_round(wall_time - job.saved_wall_time, now)
-        if wall_time is not None and (version_entry := job.version_entry) is not None:
-            due_in_s = self._shared.settings.interval_s if isinstance(version_entry.body, RoundSaved) else 0.0
-            self.lateness.start_intervals(now - max(wall_time - version_entry.wall_time, 0) + due_in_s)
+        if wall_time is not None and job.scheduled_wall_time is not None:
+            self._set_schedule(job, due_at := now - (wall_time - job.scheduled_wall_time))
+            if job.saved_wall_time is not None and job.saved_wall_time >= job.scheduled_wall_time:
+                self.scheduler.inherit_round(wall_time - job.saved_wall_time, now)
+            self.lateness.start_intervals(max(min(due_at, now), self.scheduler.due_at))
         effects: list[Effect] = []
         for entry in job.closed_entries:
             if not (plan := cast(RoundClosed, entry.body).plan):
@@ -182,6 +184,9 @@ class JobCoordinator:
         if model is not None and model.digest != self.model.digest:
             self.history = ModelHistory(model)
             self.timing.reset_measurements()
+        if self._schedule != self._get_schedule(job):
+            self._set_schedule(job, now)
+        self.wait = None
         effects = self._publisher.publish_change(job, self._get_history(), self.handle_roster(state, now))
         if job.version_entry is not None and job.version_entry.index == state.index:
             effects += self._publisher.publish_head(LogHead(job.version_entry))
@@ -306,7 +311,7 @@ class JobCoordinator:
     def record_delay(self, state: LogState, storage_problem: str, now: float) -> None:
         """Tell `lateness` what the next saved round waits for, after each poll."""
         if not self.is_running(state):
-            self.lateness = LatenessMonitor(self._shared.settings.interval_s)
+            self.lateness = LatenessMonitor(self.scheduler.grid)
             return
         if storage_problem:
             cause, reason = "replication", storage_problem
@@ -332,9 +337,9 @@ class JobCoordinator:
         min_participants = self._shared.policy.min_participants
         return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_s)
 
-    def plan_round(self, round_id: int, timeout_s: float, now: float) -> PlannedRound | Wait:
+    def plan_round(self, round_id: int, timeout_s: float, allocation: Allocation, now: float) -> PlannedRound | Wait:
         """Return a round for `open_round`, or set `wait`."""
-        decision = self.planner.plan_round(round_id, self.model, self.get_live_ids(now), timeout_s, now)
+        decision = self.planner.plan_round(round_id, self.model, self.get_live_ids(now), timeout_s, now, allocation)
         if isinstance(decision, Wait):
             self.wait = decision
             return decision
@@ -367,13 +372,21 @@ class JobCoordinator:
         sends = (Send([key], Open(plan, item, is_pipelined), self.job_id) for key, item in assignments.items())
         return [RecordEvent(event), *sends]
 
+    def _get_schedule(self, job: JobState) -> tuple[float, float | None]:
+        return self._shared.settings.interval_s if job.interval_s is None else job.interval_s, job.scheduled_wall_time
+
+    def _set_schedule(self, job: JobState, origin: float) -> None:
+        self._schedule = self._get_schedule(job)
+        self.scheduler.set_interval(self._schedule[0], origin)
+        self.timing.settings, self.lateness = self.scheduler.settings, LatenessMonitor(self.scheduler.grid)
+
     def _get_history(self) -> ModelHistory:
         if self.history is None:
             raise RuntimeError(f"job_id={self.job_id} has a round without a model")
         return self.history
 
     def _get_successor_time(self, round_: LeaderRound) -> float:
-        return round_.get_successor_time(self._overlap, len(self._sessions.member_ids))
+        return round_.get_successor_time(self._overlap, len(self.subscriptions.cohort_ids))
 
     def _add_round(self, plan: RoundPlan, now: float) -> LeaderRound:
         round_ = self.rounds[plan.round_id] = self._shared.rounds[plan.round_id] = LeaderRound(plan, self.timing, now)

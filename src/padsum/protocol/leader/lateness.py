@@ -5,6 +5,8 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Final
 
+from padsum.scheduling.intervals import IntervalGrid
+
 # A job is on schedule while this many rounds in a row take at most `MAX_PERIOD_FACTOR` intervals on average. The
 # excess is what a round may wait for more hospitals.
 ON_SCHEDULE_ROUND_COUNT: Final = 3
@@ -24,8 +26,10 @@ class Lateness:
 class LatenessMonitor:
     """A job is late while more intervals have ended than rounds were saved, since it was last on schedule."""
 
-    def __init__(self, interval_s: float) -> None:
-        self._interval_s = interval_s
+    def __init__(self, grid: IntervalGrid) -> None:
+        self._grid, self._interval_s = grid, grid.interval_s
+        # The start of the first interval that this monitor has seen, how many have had a round, and the last one's end.
+        self._started_at, self._served_count, self._served_until = math.inf, 0, -math.inf
         # The start of the first counted interval, or infinity while no round is due.
         self._counted_since = math.inf
         self._saved_count = 0
@@ -38,7 +42,7 @@ class LatenessMonitor:
     def start_intervals(self, started_at: float) -> None:
         """The job runs. This has no effect on an unpaced job, or if its intervals are already counted."""
         if self._interval_s and math.isinf(self._counted_since):
-            self._counted_since = started_at
+            self._counted_since = self._started_at = self._served_until = self._grid.get_start(started_at)
             self._saved_times.append(started_at)
 
     def record_delay(self, cause: str, reason: str, now: float) -> None:
@@ -53,13 +57,22 @@ class LatenessMonitor:
     def record_saved_round(self, now: float) -> None:
         if math.isinf(self._counted_since):
             return
+        if self._grid.get_end(now) > self._served_until:
+            self._served_count, self._served_until = self._served_count + 1, self._grid.get_end(now)
         times = self._saved_times
         times.append(now)
         self._saved_count += 1
         if now - times[0] <= (len(times) - 1) * MAX_PERIOD_FACTOR * self._interval_s:
-            self._counted_since, self._saved_count = now + self._interval_s, 0
+            self._counted_since, self._saved_count = self._served_until, 0
         decay = 1 - 1 / ON_SCHEDULE_ROUND_COUNT if self._saved_count else 0.0
         self._durations_s = {cause: decay * duration_s for cause, duration_s in self._durations_s.items()}
+
+    def count_intervals(self, now: float) -> tuple[int, int]:
+        """Return how many intervals have had a saved round, and how many have ended or had one."""
+        if now < self._started_at:
+            return 0, 0
+        counted_s = max(self._grid.get_start(now), self._served_until) - self._started_at
+        return self._served_count, round(counted_s / self._interval_s)
 
     def find_lateness(self, now: float) -> Lateness | None:
         if now < self._counted_since + (self._saved_count + 1) * self._interval_s:

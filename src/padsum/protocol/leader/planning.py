@@ -38,7 +38,6 @@ class RoundPlanner:
         timing: Timing,
     ) -> None:
         self.widths = WidthController()
-        self.next_decision_at = -math.inf
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
@@ -100,7 +99,6 @@ class RoundPlanner:
             # The scheduler repeats its last wait for a moment, whoever is invited.
             if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE) and decision is not self._last_wait:
                 self._record_blocking_wait(decision, now)
-            self.next_decision_at = now + scheduler.decision_interval_s
             if decision.is_key_expiring:
                 timing.record_key_expiry(timeout_s, lifetimes.quorum_s)
             if decision.cause == WaitCause.KEY_SHORTAGE:
@@ -117,6 +115,7 @@ class RoundPlanner:
         if not model.is_release() or is_probe or can_release:
             is_probe = is_probe or model.needs_probe(sender_ids)
         elif wait := self._await_release(release_size, now):
+            scheduler.release_reservation()
             return wait
         else:
             weight_limit = NEGLIGIBLE_LIMIT
