@@ -139,7 +139,7 @@ def test_one_sites_short_key_lifetime_limits_no_other_link_and_no_needed_timeout
     script.run_until(lambda: script.state.saved_round_count == 1)
     for hospital_id in ALL_IDS:
         script.leader.job.timing.record_upload(hospital_id, script.model_type.task.length, upload_s)
-    script.run_for(script.leader.stock.max_report_age_s)
+    script.run_for(2)
     assert script.leader.sessions.stock_lifetime_s == STOCK_LIFETIME_FACTOR * expected_timeout_s
     script.read_stock = lambda _, peer_ids: LinkStock([0.0] * len(peer_ids), [1e3] * len(peer_ids))
     script.run_for(10)

@@ -23,7 +23,7 @@ MAX_DECISIONS_PER_POLL = 4
 class _RunningJob:
     weight: float
     interval_s: float
-    # Of its last plan.
+    # Of its next plan.
     timeout_s: float = 0.0
 
 
@@ -65,8 +65,11 @@ class RoundOpener:
         """`changed_jobs` have had an input or a deadline since the last call."""
         effects: list[Effect] = []
         for job in changed_jobs:
-            if self._update_job(job, state, may_open, now) and (block := self._round_ids.request_block(state)):
-                effects.append(Commit(block))
+            if self._update_job(job, state, may_open, now):
+                if block := self._round_ids.request_block(state):
+                    effects.append(Commit(block))
+                if not job.rounds:
+                    effects += self._update_timeout(job)
         if now < self.deadline:
             return effects
         for index, job_id in enumerate(self.allocator.sort_jobs(self._due_times.pop_due_keys(now), now)):
@@ -98,16 +101,20 @@ class RoundOpener:
         self._due_times.set_deadline(job_id, due_at if job.wait is None else scheduler.get_decision_time(job.wait))
         return is_permitted
 
-    def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
-        sessions, job_id = self._shared.sessions, job.job_id
-        effects: list[Effect] = []
-        timeout_s = self._running_jobs[job_id].timeout_s = job.choose_timeout()
-        # The jobs share one stock report, which counts only the key that outlives any of their plans.
+    def _update_timeout(self, job: JobCoordinator) -> list[Effect]:
+        """The jobs share one stock report, which counts only the key that outlives any of their next plans."""
+        sessions = self._shared.sessions
+        self._running_jobs[job.job_id].timeout_s = job.choose_timeout()
         lifetime_s = STOCK_LIFETIME_FACTOR * max(item.timeout_s for item in self._running_jobs.values())
-        if sessions.stock_lifetime_s != lifetime_s:
-            sessions.stock_lifetime_s = lifetime_s
-            effects.append(Send(sessions.get_accepted_ids(), StockLifetime(lifetime_s)))
-        decision = job.plan_round(self._round_ids.peek_id(), timeout_s, self.allocator.allocate_key(job_id, now), now)
+        if sessions.stock_lifetime_s == lifetime_s:
+            return []
+        sessions.stock_lifetime_s = lifetime_s
+        return [Send(sessions.get_accepted_ids(), StockLifetime(lifetime_s))]
+
+    def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
+        job_id, effects = job.job_id, self._update_timeout(job)
+        allocation, timeout_s = self.allocator.allocate_key(job_id, now), self._running_jobs[job_id].timeout_s
+        decision = job.plan_round(self._round_ids.peek_id(), timeout_s, allocation, now)
         self._unreported_jobs.pop(job_id, None)
         if isinstance(decision, Wait):
             if job.scheduler.unreported_ids:
