@@ -52,3 +52,23 @@ integers would double the upload; two bytes plus a bit plane take 412 KB and dec
 int32 accumulator takes 0.1 ms, so 400 uploads cost the leader about 0.11 s of arithmetic.
 
 The T + skip_limit rows that are zero by construction are not sent: 4 of 39 at the reference load.
+
+## Wire: the true width
+
+Narrow fields made the plain form wasteful: the 9-bit symbols of 1,000 hospitals travelled as 16 bits. Symbols now take the prime's bit length.
+One upload of 186,000 symbols, the best of nine timings on an idle core:
+
+| Prime | Bytes, plain | Bytes, packed | Encode; decode, µs, plain | Packed |
+|---|---|---|---|---|
+| 61 | 186,000 | 139,500 | 3; 3 | 83; 53 |
+| 71 | 186,000 | 162,750 | 3; 3 | 86; 70 |
+| 389 | 372,000 | 209,250 | 5; 5 | 105; 52 |
+| 104,021 | 395,250 | 395,250 | 74; 86 | 171; 114 |
+
+That is 0.15 ms of an update's 65 ms, before what TLS and the record's hash save on fewer bytes. One bit plane per bit would need up to seven passes over all symbols.
+Cutting the symbols into eight rows, and packing each column, needs about two at any width.
+
+The masked sum of a closed round is stored in this encoding. It needs no migration: an upgrade restarts every hospital, so no earlier release's round can be unmasked.
+
+Numba would halve these times, and fuse pad sampling and masking too. Loading it with one cached function costs 40 MB of private memory and 0.3 s of CPU time per process.
+That is 40% more memory per hospital and a slower return from each crash, while all of `masking/` takes 17% of a hospital's time at 150,000 values. It was not adopted.

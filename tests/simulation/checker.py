@@ -12,6 +12,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from padsum.audit.replicas import parse_aggregate
+from padsum.masking.coder import get_payload_size
+from padsum.masking.layout import Layout, build_scheme
+from padsum.masking.policy import Policy
 from padsum.masking.segments import choose_vector_format
 from padsum.masking.task import Task
 from tests.masking.rank import is_spanning
@@ -205,7 +208,7 @@ class Checker:
             upload,
             self._memories[process].updates[upload["manifest"][0]],
         )
-        self._check_mask(upload["payload"], label)
+        self._check_mask(round_.plan, upload["payload"], label)
         key_ids = upload["manifest"][3]
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):
             return
@@ -236,7 +239,7 @@ class Checker:
         if not round_.responses:
             self.require(self._is_list_safe(round_), "P7", f"{label} unmasks a list with too few links")
         round_.responses[holder_id] = response
-        self._check_mask(response["payload"], label)
+        self._check_mask(round_.plan, response["payload"], label)
         key_ids = self._memories[process].consumed_key_ids[round_id]
         self._check_use(process, round_id, key_ids, label)
         expected_ids = [key for key in listed_ids if holder_id in self._get_recipient_ids(round_.uploads[key])]
@@ -283,8 +286,18 @@ class Checker:
     def _get_recipient_ids(self, upload):
         return {self._keys[key_id].recipient_id for key_id in upload["manifest"][3]}
 
-    def _check_mask(self, payload, label):
-        self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in payload, "P1", f"{label} is not masked")
+    def _check_mask(self, plan, payload, label):
+        """Examine the symbols, since their packed high bits are mostly zero if the prime is just above a power of 2."""
+        scheme = build_scheme(
+            *msgspec.convert([plan["layout"], plan["task"], plan["policy"]], tuple[Layout, Task, Policy])
+        )
+        row_count = next(count for count in itertools.count() if get_payload_size(scheme, count) >= len(payload))
+        symbols, offset = b"", 0
+        for segment in scheme.segments:
+            count = row_count * segment.row_length
+            symbols += segment.field.decode(payload[offset:][: segment.field.get_encoded_size(count)], count).tobytes()
+            offset += segment.field.get_encoded_size(count)
+        self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in symbols, "P1", f"{label} is not masked")
 
     def _check_use(self, process, round_id, key_ids, label):
         now = process.get_local_time()

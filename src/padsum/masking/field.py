@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.masking.bit_packing import get_packed_size, pack_values, unpack_values
 from padsum.masking.errors import FieldError
 
 # Integers in [0, prime). Results have the narrow unsigned `Field.dtype`; widen them before any arithmetic.
@@ -16,7 +17,6 @@ Floats: TypeAlias = NDArray[np.floating[Any]]
 
 # Below 2**24 a float64 holds a sum of at least 16 products exactly.
 MAX_PRIME = 2**24 - 3
-_MAX_BIT_PLANES = 4
 # By item size: half of the range in which a float holds every integer.
 _EXACT_FLOAT_LIMITS = {4: 2**23, 8: 2**52}
 _MAX_FLOAT32_PRIME = 2**9
@@ -50,9 +50,7 @@ class Field:
         self.max_abs_value = prime // 2
         self.dtype: np.dtype[np.unsignedinteger[Any]] = np.dtype(np.min_scalar_type(prime - 1))
         self.float_dtype: type[np.floating[Any]] = np.float32 if prime <= _MAX_FLOAT32_PRIME else np.float64
-        excess_bits = prime.bit_length() - 16
-        self._bit_plane_count = excess_bits if 0 < excess_bits <= _MAX_BIT_PLANES else 0
-        self._base_dtype = np.dtype("<u2") if self._bit_plane_count else self.dtype.newbyteorder("<")
+        self._bit_width = prime.bit_length()
 
     def __repr__(self) -> str:
         return f"Field(prime={self.prime})"
@@ -115,38 +113,15 @@ class Field:
 
     def get_encoded_size(self, symbol_count: int) -> int:
         """Return the length in bytes of `encode`'s result."""
-        return symbol_count * self._base_dtype.itemsize + self._bit_plane_count * -(-symbol_count // 8)
+        return get_packed_size(symbol_count, self._bit_width)
 
     def encode(self, symbols: Symbols) -> bytes:
-        """Serialize symbols in row-major order.
-
-        Symbols are little-endian integers of 1, 2 or 4 bytes, so that decoding copies nothing. Symbols of 17 to
-        20 bits are their low 2 bytes followed by one bit plane per further bit. See
-        journal/decisions/field-and-packing.md.
-        """
-        flat = symbols.reshape(-1)
-        parts = [flat.astype(self._base_dtype, copy=False).tobytes()]
-        if self._bit_plane_count:
-            high_bits = (flat >> 16).astype(np.uint8)
-            parts += [np.packbits(high_bits & (1 << plane)).tobytes() for plane in range(self._bit_plane_count)]
-        return b"".join(parts)
+        """Serialize symbols in row-major order, with as many bits each as the prime has."""
+        return pack_values(symbols.reshape(-1), self._bit_width)
 
     def decode(self, data: bytes | bytearray | memoryview, symbol_count: int) -> Symbols:
         """Validate and deserialize `symbol_count` symbols. The result may be a view of `data`."""
-        expected_size = self.get_encoded_size(symbol_count)
-        if len(data) != expected_size:
-            raise FieldError(f"size={len(data)} bytes, expected {expected_size} for symbol_count={symbol_count}")
-        symbols: Symbols = np.frombuffer(data, self._base_dtype, symbol_count)
-        if self._bit_plane_count and symbol_count:
-            planes = np.frombuffer(data, np.uint8, offset=symbols.nbytes).reshape(self._bit_plane_count, -1)
-            high_bits = np.unpackbits(planes[-1], count=symbol_count)
-            for plane in planes[-2::-1]:
-                high_bits += high_bits
-                high_bits |= np.unpackbits(plane, count=symbol_count)
-            wide = high_bits.astype(self.dtype)
-            wide <<= 16
-            wide |= symbols
-            symbols = wide
+        symbols = unpack_values(data, symbol_count, self._bit_width)
         if symbol_count and symbols.max() >= self.prime:
             raise FieldError(f"a symbol is not below prime={self.prime}")
         return symbols

@@ -1,0 +1,59 @@
+"""Unsigned integers of any bit width as bytes.
+
+The lowest byte of every value comes first, then the next byte. The remaining high bits are cut into eight rows, and
+each column's eight bit fields form one little-endian bit string, whose bytes are stored row by row. So every operation
+acts on long rows. See journal/decisions/field-and-packing.md.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.masking.errors import FieldError
+
+
+def get_packed_size(value_count: int, bit_width: int) -> int:
+    return value_count * (bit_width // 8) + bit_width % 8 * -(-value_count // 8)
+
+
+def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
+    """`values` is a vector. Bits beyond `bit_width` must be zero."""
+    byte_count, bit_count = divmod(bit_width, 8)
+    parts = [(values >> 8 * index).astype(np.uint8).tobytes() for index in range(byte_count)]
+    if bit_count:
+        fields = np.zeros((8, -(-len(values) // 8)), np.uint8)
+        fields.reshape(-1)[: len(values)] = values >> 8 * byte_count if byte_count else values
+        rows = np.zeros_like(fields[:bit_count])
+        for index, field in enumerate(fields):
+            row, shift = divmod(index * bit_count, 8)
+            rows[row] |= field << shift
+            if shift + bit_count > 8:
+                rows[row + 1] = field >> 8 - shift
+        parts.append(rows.tobytes())
+    return b"".join(parts)
+
+
+def unpack_values(data: bytes | bytearray | memoryview, value_count: int, bit_width: int) -> NDArray[np.integer[Any]]:
+    """Return the values in the narrowest unsigned type. Raise FieldError unless `pack_values` can return `data`."""
+    if len(data) != (expected_size := get_packed_size(value_count, bit_width)):
+        raise FieldError(f"size={len(data)} bytes, expected {expected_size} for {value_count=} and {bit_width=}")
+    (byte_count, bit_count), content = divmod(bit_width, 8), np.frombuffer(data, np.uint8)
+    planes = list(content[: byte_count * value_count].reshape(byte_count, value_count))
+    if bit_count:
+        fields = np.empty((8, -(-value_count // 8)), np.uint8)
+        rows = content[byte_count * value_count :].reshape(bit_count, fields.shape[1])
+        for index, field in enumerate(fields):
+            row, shift = divmod(index * bit_count, 8)
+            np.right_shift(rows[row], shift, field)
+            if shift + bit_count > 8:
+                field |= rows[row + 1] << 8 - shift
+        fields &= (1 << bit_count) - 1
+        if fields.reshape(-1)[value_count:].any():
+            raise FieldError(f"the padding after value_count={value_count} is not zero")
+        planes.append(fields.reshape(-1)[:value_count])
+    values: NDArray[np.integer[Any]] = planes.pop().astype(np.min_scalar_type((1 << bit_width) - 1), copy=False)
+    for plane in reversed(planes):
+        values <<= 8
+        values |= plane
+    return values
