@@ -10,13 +10,21 @@ from msgspec.structs import replace
 
 from padsum.datapath import messages
 from padsum.datapath.aggregator import Aggregator
-from padsum.datapath.blobs import PART_BYTES, BlobReceiver
+from padsum.datapath.blobs import CACHE_TIMEOUT_S, PART_BYTES, BlobInbox
 from padsum.datapath.dispatcher import AggregatorLink, Dispatcher
 from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.log import RosterChanged, RoundSaved, create_entry
+from padsum.protocol.log import ModelVersion, RosterChanged, RoundSaved, create_entry
 from padsum.protocol.manifests import get_max_message_bytes
-from padsum.protocol.messages import BlobPart, Hello, ModelSnapshot, decode_coordinator_message, encode_message
+from padsum.protocol.messages import (
+    BlobPart,
+    Hello,
+    JobAccepted,
+    ModelSnapshot,
+    Subscribe,
+    decode_coordinator_message,
+    encode_message,
+)
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
@@ -50,12 +58,12 @@ class Relay:
         self.aggregator.handle_command(self._uplink, messages.LinkState(leader.term, False, 0.0))
         self.dispatcher.attach_aggregator(link, 0.0)
 
-    def start_session(self, hospital_id, session_number=1, key_digest=b"", **fields):
+    def start_session(self, hospital_id, session_number=1, key_digest=b"", subscriptions=(), **fields):
         """Return the list that gets the hospital's frames."""
         frames = []
-        channel = Mock(send=lambda frame, *_: frames.append(frame), send_part=lambda frame, *_: frames.append(frame))
+        channel = Mock(send=lambda frame, **_: frames.append(frame))
         connection = self.aggregator.add_connection(hospital_id, channel, None, key_digest)
-        hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, (), session_number, **fields)
+        hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, subscriptions, session_number, **fields)
         self.aggregator.handle_frame(connection, encode_message(hello))
         self.leader.poll(0.0)
         frames.clear()
@@ -77,7 +85,7 @@ def receive_frames(receiver, frames):
         if isinstance(message, BlobPart):
             receiver.add_part(message)
         else:
-            return receiver.attach_blob(message, is_subscribed=False)
+            return receiver.attach_blob(message)
     return None
 
 
@@ -106,19 +114,19 @@ def test_leader_refuses_a_revoked_key_that_an_aggregator_with_an_older_roster_re
 def test_snapshot_crosses_the_link_once_and_all_hospitals_share_its_parts(relay):
     inboxes = [relay.start_session(key) for key in range(HOSPITAL_COUNT)]
     for hospital_id in range(HOSPITAL_COUNT):
-        relay.dispatcher.send_message([hospital_id], SNAPSHOT)
+        relay.dispatcher.send_message([hospital_id], SNAPSHOT, "0")
     assert sum(map(len, relay.link_frames)) < 1.01 * len(MODEL)
     assert max(map(len, relay.link_frames)) <= 2**17
     assert len({id(frame) for frames in inboxes for frame in frames[:-1]}) == 6
-    assert all(receive_frames(BlobReceiver(), frames).model == MODEL for frames in inboxes)
+    assert all(receive_frames(BlobInbox(lambda _: False), frames).model == MODEL for frames in inboxes)
 
 
 def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_until_the_acceptance():
-    receiver, part_counts, leader = BlobReceiver(), [], Script().leader
+    receiver, part_counts, leader = BlobInbox(lambda _: False), [], Script().leader
     for session_number, delivered_count in enumerate((2, 0, 3, 2, 1), 1):
         relay = Relay(leader)
-        frames = relay.start_session(0, session_number, blob_offsets=receiver.get_offsets())
-        relay.dispatcher.send_message([0], SNAPSHOT)
+        frames = relay.start_session(0, session_number, subscriptions=[receiver.add_offsets(Subscribe("0"))])
+        relay.dispatcher.send_message([0], SNAPSHOT, "0")
         part_counts.append(len(frames) - 1)
         snapshot = receive_frames(receiver, frames[:delivered_count])
     assert part_counts == [6, 4, 4, 1, 0]
@@ -126,11 +134,11 @@ def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_unt
 
 
 def test_large_urgent_frame_overtakes_a_resumed_catch_up(relay):
-    receiver, frames = BlobReceiver(), relay.start_session(0)
-    relay.dispatcher.send_message([0], SNAPSHOT)
+    receiver, frames = BlobInbox(lambda _: False), relay.start_session(0)
+    relay.dispatcher.send_message([0], SNAPSHOT, "0")
     receive_frames(receiver, frames[:2])
-    frames = relay.start_session(0, session_number=2, blob_offsets=receiver.get_offsets())
-    relay.dispatcher.send_message([0], SNAPSHOT)
+    frames = relay.start_session(0, session_number=2, subscriptions=[receiver.add_offsets(Subscribe("0"))])
+    relay.dispatcher.send_message([0], SNAPSHOT, "0")
     sending, receiving, urgent_frame = SendQueue(), FrameParser(lambda: 2**30), bytes(2 * CHUNK_BYTES)
     for frame in frames:
         sending.queue_frame(frame)
@@ -142,16 +150,16 @@ def test_large_urgent_frame_overtakes_a_resumed_catch_up(relay):
 
 
 def test_incomplete_blob_is_refused_and_then_sent_whole(relay):
-    receiver, frames = BlobReceiver(), relay.start_session(0)
-    relay.dispatcher.send_message([0], SNAPSHOT)
+    receiver, frames = BlobInbox(lambda _: False), relay.start_session(0)
+    relay.dispatcher.send_message([0], SNAPSHOT, "0")
     with pytest.raises(ProtocolError, match=f"has {PART_BYTES} of size_bytes={len(MODEL)}"):
         receive_frames(receiver, [frames[0], *frames[2:]])
-    assert not receiver.get_offsets()
+    assert not receiver.add_offsets(Subscribe("0")).blob_offsets
 
 
 def test_late_hello_of_an_earlier_session_does_not_replace_the_current_one(relay):
     current, late = relay.start_session(0, session_number=3), relay.start_session(0, session_number=2)
-    relay.dispatcher.send_message([0], SNAPSHOT)
+    relay.dispatcher.send_message([0], SNAPSHOT, "0")
     assert current
     assert not late
 
@@ -199,3 +207,24 @@ def test_new_leader_admits_the_responses_to_an_inherited_round():
     script.replace_leader()
     expected_bytes = idle_limit_bytes + get_max_message_bytes(script.leader.job.round.scheme)
     assert Relay(script.leader).aggregator.get_frame_limit() == expected_bytes
+
+
+def test_acceptance_of_one_job_keeps_the_half_received_blob_of_another(relay):
+    receiver, frames = BlobInbox(lambda _: True), relay.start_session(0)
+    relay.dispatcher.send_message([0], SNAPSHOT, "0")
+    acceptance = JobAccepted("1", 0, ModelVersion(), None, "running")
+    assert receive_frames(receiver, [*frames[:2], encode_message(acceptance)]) == acceptance
+    assert receiver.is_receiving
+    assert receive_frames(receiver, frames[2:]).model == MODEL
+    assert not receiver.is_receiving
+
+
+def test_unused_blob_leaves_the_aggregator_and_is_sent_again_on_demand(relay):
+    frames, dispatcher = relay.start_session(0), relay.dispatcher
+    dispatcher.send_message([0], SNAPSHOT, "0")
+    for _ in range(round(CACHE_TIMEOUT_S / dispatcher.traffic_interval_s) + 1):
+        dispatcher.handle_tick(30.0, 0.0)
+    assert msgspec.msgpack.encode(messages.DropBlob(SNAPSHOT.digest, "0")) in relay.link_frames
+    frames.clear()
+    dispatcher.send_message([0], SNAPSHOT, "0")
+    assert receive_frames(BlobInbox(lambda _: False), frames).model == MODEL

@@ -31,4 +31,4 @@ def test_repeated_message_continues_at_the_leaders_offset():
 )
 def test_invalid_part_is_refused(size_bytes, data):
     with pytest.raises(ProtocolError):
-        MessageAssembler().add_part(3, BlobPart(b"digest", size_bytes, 0, memoryview(data)), 100, 0.0)
+        MessageAssembler().add_part(3, BlobPart(b"digest", size_bytes, 0, "", memoryview(data)), 100, 0.0)

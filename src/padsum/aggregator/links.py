@@ -2,11 +2,12 @@
 
 import asyncio
 import math
+from itertools import groupby
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from padsum.datapath.messages import BlobFrame, Command, LinkOpened, Notice
+from padsum.datapath.messages import BlobFrame, Command, LinkOpened, Notice, get_stream
 from padsum.errors import ConfigError
 from padsum.protocol.messages import BlobPart
 from padsum.transport.connection import Connection, ConnectionClosedError
@@ -60,13 +61,13 @@ class RemoteLink(Generic[Outgoing, Incoming]):
             )
 
     def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
-        self._connection.send(msgspec.msgpack.encode([message]), is_urgent)
+        self._connection.send(msgspec.msgpack.encode([message]), is_urgent, stream=get_stream(message))
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
         self._flush_batch()
         for part, frame in frames:
             self._connection.allow_backlog(part.size_bytes)
-            self._connection.send(frame, self._is_urgent)
+            self._connection.send(frame, self._is_urgent, stream=part.job_id)
 
     def abort(self, reason: str) -> None:
         self._connection.abort(reason)
@@ -83,9 +84,15 @@ class RemoteLink(Generic[Outgoing, Incoming]):
         if self._timer is not None:
             self._timer.cancel()
         batch, self._batch, self._batch_bytes, self._timer = self._batch, [], 0, None
-        if batch:
-            self._flushed_at = asyncio.get_running_loop().time()
+        if not batch:
+            return
+        self._flushed_at = asyncio.get_running_loop().time()
+        if self._is_urgent or not self._connection.has_backlog:
             self._connection.send(msgspec.msgpack.encode(batch), self._is_urgent)
+            return
+        # As one frame, the batch would wait for the blobs of all jobs.
+        for stream, messages in groupby(batch, get_stream):
+            self._connection.send(msgspec.msgpack.encode(list(messages)), stream=stream)
 
 
 class LocalLink(Generic[Outgoing, Incoming]):

@@ -149,7 +149,7 @@ class HospitalConnections:
             await asyncio.sleep(tick_s)
             roster = self._get_roster().roster
             base_timeout_s = max(LINK_TIMEOUT_S, self._replica.stall_timeout_s)
-            timeout_s = get_silence_timeout(base_timeout_s, self.service.aggregator.get_frame_limit())
+            timeout_s = get_silence_timeout(base_timeout_s, self.service.aggregator.max_upload_bytes)
             for name, aggregator in self.links.items():
                 role, _, node_id = name.partition("-")
                 if role == "aggregator" and int(node_id) not in roster.aggregator_ids:
@@ -161,17 +161,17 @@ class HospitalConnections:
             elapsed_s += tick_s
             if elapsed_s >= LINK_STATE_INTERVAL_S or self._needs_witnesses != self._replica.needs_witnesses:
                 elapsed_s = 0.0
-                self._send_link_states()
+                self._send_link_states(is_repeated=True)
                 self._replica.client_count = self.count_hospitals()
                 self.service.aggregator.is_degraded = self._replica.is_link_slow
 
-    def _send_link_states(self) -> None:
+    def _send_link_states(self, is_repeated: bool = False) -> None:
         self._needs_witnesses = self._replica.needs_witnesses
         for aggregator in self.links.values():
             if aggregator.roster_version is not None:
-                self._send_link_state(aggregator)
+                self._send_link_state(aggregator, is_repeated)
 
-    def _send_link_state(self, aggregator: AggregatorLink) -> None:
+    def _send_link_state(self, aggregator: AggregatorLink, is_repeated: bool = False) -> None:
         signed_roster = self._get_roster()
         if (aggregator.roster_version or 0) < signed_roster.roster.version:
             aggregator.roster_version = signed_roster.roster.version
@@ -179,5 +179,5 @@ class HospitalConnections:
         term = None if self.term is None else self.term.leader.term
         now, version = get_monotonic_time(), signed_roster.roster.version
         aggregator.link.send(
-            messages.LinkState(term, self._needs_witnesses, now, self._replica.stall_timeout_s, version)
+            messages.LinkState(term, self._needs_witnesses, now, self._replica.stall_timeout_s, version, is_repeated)
         )

@@ -67,7 +67,7 @@ class HospitalChannel(Protocol):
     @property
     def is_receiving(self) -> bool: ...
 
-    def send(self, frame: bytes, is_urgent: bool = False) -> None: ...
+    def send(self, frame: bytes, is_urgent: bool = False, *, stream: str | None = None) -> None: ...
 
     def allow_backlog(self, size_bytes: int) -> None: ...
 
@@ -118,9 +118,10 @@ class _Attachment:
     term: int
     configuration: messages.Configure = field(default_factory=lambda: messages.Configure(0, IDLE_TICK_S, False))
     rounds: dict[int, _Round] = field(default_factory=dict)
-    blobs: dict[bytes, list[BlobFrame]] = field(default_factory=dict)
-    # The requests for the blob whose parts are arriving.
-    blob_requests: list[messages.SendBlob] = field(default_factory=list)
+    # By job ID and digest.
+    blobs: dict[tuple[str, bytes], list[BlobFrame]] = field(default_factory=dict)
+    # By job ID: the requests for the blob whose parts are arriving.
+    blob_requests: dict[str, list[messages.SendBlob]] = field(default_factory=dict)
     is_released: bool = False
 
 
@@ -139,6 +140,8 @@ class Aggregator:
         self.connections: dict[int, HospitalConnection] = {}
         self.uplinks: list[Uplink] = []
         self.upload_count = 0
+        # The largest upload of the jobs that have not ended. Processing one extends the silence timeouts.
+        self.max_upload_bytes = 0
         self._get_roster = get_roster
         self._adopt_roster = adopt_roster
         self._record_refusal = record_refusal
@@ -272,7 +275,7 @@ class Aggregator:
     def handle_tick(self, tick_s: float, now: float) -> None:
         """`tick_s` is the intended time since the last tick."""
         for uplink in self.uplinks:
-            timeout_s = get_silence_timeout(max(LINK_TIMEOUT_S, uplink.stall_timeout_s), self._upload_limit_bytes)
+            timeout_s = get_silence_timeout(max(LINK_TIMEOUT_S, uplink.stall_timeout_s), self.max_upload_bytes)
             if uplink.meter.measure_silence(uplink.link.received_bytes, tick_s) >= timeout_s:
                 uplink.link.abort(f"no byte in {timeout_s:.3g} s")
         self.dial_ages_s = {key: age_s + tick_s for key, age_s in self.dial_ages_s.items() if age_s < REDIAL_TIMEOUT_S}
@@ -297,7 +300,7 @@ class Aggregator:
             if now >= connection.beacon_due_at and self._check_membership(connection, roster):
                 interval_s = SESSION_BEACON_INTERVAL_S if connection.has_session else IDLE_BEACON_INTERVAL_S
                 connection.beacon_due_at = now + interval_s - tick_s / 2
-                channel.send(frame)
+                channel.send(frame, stream="")
         if self._attachment is not None and session_count:
             link = self._attachment.uplink.link
             link.batch_interval_s = min(session_count * BATCH_INTERVAL_S_PER_SESSION, MAX_BATCH_INTERVAL_S)
@@ -343,7 +346,7 @@ class Aggregator:
             self.term,
             any(uplink.needs_witnesses for uplink in self.uplinks),
             None if self._attachment is None else self._attachment.uplink.coordinator_id,
-            get_silence_timeout(max(ROUTE_TIMEOUT_S, stall_timeout_s), self._upload_limit_bytes),
+            get_silence_timeout(max(ROUTE_TIMEOUT_S, stall_timeout_s), self.max_upload_bytes),
             self.is_draining,
             min([own_version, *(uplink.roster_version or own_version for uplink in self.uplinks)]),
             own_version,
@@ -357,21 +360,21 @@ class Aggregator:
         self, attachment: _Attachment, command: messages.SessionCommand | messages.RoundCommand | BlobFrame
     ) -> None:
         match command:
-            case messages.Deliver(connection_ids, frame):
+            case messages.Deliver(connection_ids, frame, job_id):
                 for channel in self._find_channels(connection_ids):
-                    channel.send(frame)
-            case messages.SendBlob(_, digest) if digest in attachment.blobs:
-                self._send_parts(command, attachment.blobs[digest])
+                    channel.send(frame, stream=job_id)
+            case messages.SendBlob(_, digest, _, job_id) if (job_id, digest) in attachment.blobs:
+                self._send_parts(command, attachment.blobs[job_id, digest])
             case messages.SendBlob():
-                attachment.blob_requests.append(command)
+                attachment.blob_requests.setdefault(command.job_id, []).append(command)
             case BlobFrame(part):
-                attachment.blobs.setdefault(part.digest, []).append(command)
-                for request in attachment.blob_requests:
+                attachment.blobs.setdefault((part.job_id, part.digest), []).append(command)
+                for request in attachment.blob_requests.get(part.job_id, ()):
                     self._send_parts(request, [command])
                 if part.offset + len(part.data) >= part.size_bytes:
-                    attachment.blob_requests.clear()
-            case messages.DropBlob(digest):
-                attachment.blobs.pop(digest, None)
+                    attachment.blob_requests.pop(part.job_id, None)
+            case messages.DropBlob(digest, job_id):
+                attachment.blobs.pop((job_id, digest), None)
             case messages.StartRound(plan) if plan.round_id not in attachment.rounds:
                 scheme = build_scheme(plan.layout, plan.task, plan.policy)
                 uploads = RoundUploads(RoundCoder(scheme, plan.checksum_context))
@@ -384,7 +387,7 @@ class Aggregator:
             case messages.EndRound(round_id):
                 attachment.rounds.pop(round_id, None)
             case messages.Configure(upload_limit_bytes):
-                attachment.configuration = command
+                attachment.configuration, self.max_upload_bytes = command, upload_limit_bytes
                 self._upload_limit_bytes = max(self._upload_limit_bytes, upload_limit_bytes)
                 self._update_beacon()
             case messages.Refuse(connection_id, reason) if connection_id in self.connections:
@@ -403,7 +406,7 @@ class Aggregator:
             channel.allow_backlog(frames[0].part.size_bytes)
             for part, frame in frames:
                 if part.offset >= request.offset:
-                    channel.send(frame)
+                    channel.send(frame, stream=part.job_id)
 
     def _add_upload(self, attachment: _Attachment, hospital_id: int, upload: Upload) -> bool:
         """Return whether the leader has no use for the payload. It examines a faulty upload itself."""
@@ -427,7 +430,7 @@ class Aggregator:
 
     def _refuse_message(self, connection: HospitalConnection, reason: str) -> None:
         self._record_refusal(f"hospital-{connection.hospital_id}", reason)
-        connection.channel.send(encode_message(Refusal(reason)))
+        connection.channel.send(encode_message(Refusal(reason)), stream="")
         connection.refusal_count += 1
         if connection.refusal_count >= MAX_REFUSAL_COUNT:
             connection.channel.close(reason)

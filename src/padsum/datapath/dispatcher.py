@@ -23,6 +23,7 @@ from padsum.datapath.status import AggregatorStatus
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.leader.machine import Leader
+from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import (
     BlobPart,
@@ -34,6 +35,7 @@ from padsum.protocol.messages import (
     RouteReport,
     SessionAccepted,
     SessionMessage,
+    Subscribe,
     encode_message,
 )
 from padsum.protocol.round_messages import Open, Upload, truncate_text
@@ -73,8 +75,8 @@ class _Attachment:
     aggregator: AggregatorLink
     configuration: messages.Configure | None = None
     hospital_ids: dict[int, int] = field(default_factory=dict)  # by connection ID
-    round_ids: set[int] = field(default_factory=set)
-    blob_digests: set[bytes] = field(default_factory=set)
+    job_ids: dict[int, str] = field(default_factory=dict)  # by round ID
+    blob_keys: set[tuple[str, bytes]] = field(default_factory=set)  # job ID and digest
     traffic: messages.Traffic = field(default_factory=lambda: messages.Traffic({}, []))
     is_released: bool = False
 
@@ -83,8 +85,8 @@ class _Session(NamedTuple):
     attachment: _Attachment
     connection_id: int
     hello: Hello
-    # What the hospital has of each blob of its catch-up.
-    blob_offsets: dict[bytes, int]
+    # By job ID: what the hospital has of each blob of its catch-up.
+    blob_offsets: dict[str, dict[bytes, int]]
     key_digest: bytes
 
 
@@ -103,14 +105,15 @@ class Dispatcher:
         handle_key_report: Callable[[int, KeyReport], None],
         now: float,
     ) -> None:
-        self.upload_limit_bytes = 0
         self._leader = leader
         self._own_name = own_name
         self._links = links
         self._handle_key_report = handle_key_report
         self._balancer = Balancer(own_name, aggregator_count)
         self._moves = SessionMigrations(self._balancer, now)
-        self._blobs = BlobCache(self._drop_blob)
+        # By job ID.
+        self._blob_caches: dict[str, BlobCache] = {}
+        self._upload_limits_bytes: dict[str, int] = {}
         self._assembler = MessageAssembler()
         self._attachments: dict[AggregatorLink, _Attachment] = {}
         self._aggregator_ids = itertools.count()
@@ -122,7 +125,11 @@ class Dispatcher:
         self._upload_times: dict[int, dict[int, float]] = {}
         # The responses to an inherited round are as large as any.
         for round_ in leader.rounds.values():
-            self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
+            self._raise_upload_limit(round_)
+
+    @property
+    def upload_limit_bytes(self) -> int:
+        return max(self._upload_limits_bytes.values(), default=0)
 
     @property
     def holds_rounds(self) -> bool:
@@ -181,6 +188,7 @@ class Dispatcher:
                 silences_s[hospital_ids[connection_id]] = max(traffic.silences_s.get(connection_id, 0), link_silence_s)
             sending_ids.update(hospital_ids[key] for key in traffic.sending_ids if key in hospital_ids)
         self._silences_s = silences_s
+        self._release_idle_jobs()
         leader.handle_traffic(silences_s, sending_ids, now)
         for hospital_id in [key for key in leader.traffic.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
             self._end_session(hospital_id, now, "the session has timed out")
@@ -190,7 +198,7 @@ class Dispatcher:
         self._moves.plan_moves(usable_names, self._is_load_balanced(), len(roster.hospitals), responsive_ids, now)
         for aggregator, attachment in self._attachments.items():
             self._update_aggregator(attachment, now)
-            is_needed = self.holds_rounds or any(map(leader.needs_uploads, attachment.round_ids))
+            is_needed = self.holds_rounds or any(map(leader.needs_uploads, attachment.job_ids))
             if aggregator.is_draining and not attachment.is_released and not is_needed:
                 attachment.is_released = True
                 aggregator.link.send(messages.Release())
@@ -214,7 +222,7 @@ class Dispatcher:
             if moves:
                 logger.info("hospitals move to other aggregators: %s", dict(Counter(moves.values())))
 
-    def send_message(self, hospital_ids: Collection[int], message: CoordinatorMessage) -> None:
+    def send_message(self, hospital_ids: Collection[int], message: CoordinatorMessage, job_id: str = "") -> None:
         """Each aggregator gets the message once. Hospitals without a session get nothing."""
         if isinstance(message, Open) and message.plan.round_id not in self._upload_times:
             self._start_round(message.plan.round_id)
@@ -224,16 +232,19 @@ class Dispatcher:
         if isinstance(message, SessionAccepted):
             [hospital_id] = hospital_ids
             message = replace(message, blob_offsets=self._assembler.get_offsets(hospital_id))
-        message, blob = self._blobs.detach_blob(message)
+        if job_id not in self._blob_caches:
+            self._blob_caches[job_id] = BlobCache(job_id, self._drop_blob)
+        message, blob = self._blob_caches[job_id].detach_blob(message)
         if blob is not None:
-            self._send_blob(sessions, blob)
+            self._send_blob(sessions, job_id, blob)
         frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
         for session in sessions:
             connection_ids[session.attachment].append(session.connection_id)
-            if isinstance(message, JobAccepted):
-                session.blob_offsets.clear()
+            if isinstance(message, JobAccepted | SessionAccepted):
+                session.blob_offsets.pop(job_id, None)
+        stream = None if isinstance(message, SessionAccepted | Redirect) else job_id
         for attachment, group in connection_ids.items():
-            attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))
+            attachment.aggregator.link.send(messages.Deliver(group, frame, stream), len(frame))
 
     def request_partial_sums(self, round_id: int, sender_ids: Mapping[int, tuple[int, ...]]) -> None:
         """`sender_ids` is by aggregator ID."""
@@ -322,9 +333,8 @@ class Dispatcher:
             if (previous.attachment, previous.connection_id) != (attachment, connection_id):
                 command = messages.EndConnection(previous.connection_id, "replaced by a newer session")
                 previous.attachment.aggregator.link.send(command)
-        self._sessions[hospital_id] = _Session(
-            attachment, connection_id, hello, dict(hello.blob_offsets), request.key_digest
-        )
+        blob_offsets = {"": hello.blob_offsets} | {item.job_id: item.blob_offsets for item in hello.subscriptions}
+        self._sessions[hospital_id] = _Session(attachment, connection_id, hello, blob_offsets, request.key_digest)
         attachment.hospital_ids[connection_id] = hospital_id
         attachment.traffic.silences_s.pop(connection_id, None)
         self._moves.handle_session(hospital_id, aggregator.name)
@@ -352,6 +362,8 @@ class Dispatcher:
         elif isinstance(message, SessionMessage):
             if isinstance(message, Upload) and message.round_id in self._upload_times:
                 self._upload_times[message.round_id].setdefault(hospital_id, now)
+            elif isinstance(message, Subscribe) and message.job_id in self._leader.jobs:
+                session.blob_offsets[message.job_id] = message.blob_offsets
             self._leader.handle_message(hospital_id, message, now, aggregator_id)
 
     def _handle_part(self, hospital_id: int, part: BlobPart, now: float) -> None:
@@ -373,13 +385,24 @@ class Dispatcher:
             attachment.configuration = configuration
             link.send(configuration)
         if adds_uploads and attachment.hospital_ids:
-            for round_id in sorted(self._upload_times.keys() & self._leader.rounds.keys() - attachment.round_ids):
-                attachment.round_ids.add(round_id)
-                link.send(messages.StartRound(self._leader.rounds[round_id].plan))
+            for round_id in sorted(self._upload_times.keys() & self._leader.rounds.keys() - attachment.job_ids.keys()):
+                plan = self._leader.rounds[round_id].plan
+                attachment.job_ids[round_id] = plan.job_id
+                link.send(messages.StartRound(plan))
+
+    def _raise_upload_limit(self, round_: LeaderRound) -> None:
+        limits_bytes, job_id = self._upload_limits_bytes, round_.plan.job_id
+        limits_bytes[job_id] = max(limits_bytes.get(job_id, 0), get_max_message_bytes(round_.scheme))
+
+    def _release_idle_jobs(self) -> None:
+        for job_id in [key for key, cache in self._blob_caches.items() if cache.evict_if_idle(self.traffic_interval_s)]:
+            del self._blob_caches[job_id]
+        for job_id in [key for key in self._upload_limits_bytes if not self._leader.state.get_job(key).is_active]:
+            del self._upload_limits_bytes[job_id]
 
     def _start_round(self, round_id: int) -> None:
         round_ = self._leader.rounds[round_id]
-        self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
+        self._raise_upload_limit(round_)
         self._upload_times[round_id] = {}
         for attachment in self._attachments.values():
             self._update_aggregator(attachment, round_.started_at)
@@ -387,9 +410,8 @@ class Dispatcher:
     def _end_round(self, round_id: int, now: float) -> None:
         upload_times = self._upload_times.pop(round_id)
         for aggregator, attachment in self._attachments.items():
-            if round_id in attachment.round_ids:
-                attachment.round_ids.remove(round_id)
-                aggregator.link.send(messages.EndRound(round_id))
+            if round_id in attachment.job_ids:
+                aggregator.link.send(messages.EndRound(round_id, attachment.job_ids.pop(round_id)))
         if (round_ := self._leader.rounds.get(round_id)) is None:
             return
         latencies_s = defaultdict[str, list[float]](list)
@@ -402,20 +424,20 @@ class Dispatcher:
         medians_s = {name: statistics.median_low(values) for name, values in latencies_s.items() if len(values) >= 3}
         self._balancer.record_round(medians_s, self._get_round_trips(), round_.started_at, now)
 
-    def _send_blob(self, sessions: list[_Session], blob: Blob) -> None:
+    def _send_blob(self, sessions: list[_Session], job_id: str, blob: Blob) -> None:
         requests = defaultdict[tuple[_Attachment, int], list[int]](list)
         for session in sessions:
-            if (offset := session.blob_offsets.get(blob.digest, 0)) < blob.size_bytes:
+            if (offset := session.blob_offsets.get(job_id, {}).get(blob.digest, 0)) < blob.size_bytes:
                 requests[session.attachment, offset].append(session.connection_id)
         for (attachment, offset), connection_ids in requests.items():
-            attachment.aggregator.link.send(messages.SendBlob(connection_ids, blob.digest, offset))
+            attachment.aggregator.link.send(messages.SendBlob(connection_ids, blob.digest, offset, job_id))
         for attachment, _ in requests:
-            if blob.digest not in attachment.blob_digests:
-                attachment.blob_digests.add(blob.digest)
+            if (job_id, blob.digest) not in attachment.blob_keys:
+                attachment.blob_keys.add((job_id, blob.digest))
                 attachment.aggregator.link.send_blob(blob.frames)
 
-    def _drop_blob(self, digest: bytes) -> None:
+    def _drop_blob(self, job_id: str, digest: bytes) -> None:
         for aggregator, attachment in self._attachments.items():
-            if digest in attachment.blob_digests:
-                attachment.blob_digests.remove(digest)
-                aggregator.link.send(messages.DropBlob(digest))
+            if (job_id, digest) in attachment.blob_keys:
+                attachment.blob_keys.remove((job_id, digest))
+                aggregator.link.send(messages.DropBlob(digest, job_id))

@@ -18,7 +18,7 @@ class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class LinkState(_Message, frozen=True):
-    """A coordinator's heartbeat. `term` is set while it leads."""
+    """A coordinator's heartbeat. `term` is set while it leads. With `is_repeated`, the last one had the same."""
 
     term: int | None
     needs_witnesses: bool
@@ -26,6 +26,7 @@ class LinkState(_Message, frozen=True):
     # The silence, in whole seconds, that the recent stalls of this coordinator can explain.
     stall_timeout_s: int = 0
     roster_version: int | None = None
+    is_repeated: bool = False
 
 
 class UpdateRoster(_Message, frozen=True):
@@ -41,8 +42,11 @@ class Configure(_Message, frozen=True):
 
 
 class Deliver(_Message, frozen=True):
+    """The frame keeps its order within the job, or without `job_id` among all frames."""
+
     connection_ids: list[int]
     frame: bytes
+    job_id: Text | None = None
 
 
 class SendBlob(_Message, frozen=True):
@@ -51,10 +55,12 @@ class SendBlob(_Message, frozen=True):
     connection_ids: list[int]
     digest: bytes
     offset: Annotated[int, msgspec.Meta(ge=0)]
+    job_id: Text
 
 
 class DropBlob(_Message, frozen=True):
     digest: bytes
+    job_id: Text
 
 
 class Refuse(_Message, frozen=True):
@@ -78,6 +84,7 @@ class GetPartialSum(_Message, frozen=True):
 
 class EndRound(_Message, frozen=True):
     round_id: int
+    job_id: Text
 
 
 class Release(_Message, frozen=True):
@@ -165,6 +172,20 @@ Notice = LinkOpened | Presence | Attach | SessionNotice
 Outgoing = TypeVar("Outgoing", contravariant=True)
 
 
+def get_stream(message: object) -> str | None:
+    """Return the stream within which a link keeps the order of `message`. None orders it among all messages."""
+    match message:
+        case Deliver() | SendBlob() | DropBlob() | EndRound():
+            return message.job_id
+        case StartRound(plan):
+            return plan.job_id
+        case PartialSum(round_id):
+            return str(round_id)
+        case Refuse() | EndConnection() | LinkState(is_repeated=True):
+            return ""
+    return None
+
+
 class Link(Protocol[Outgoing]):
     """One end of a link. It collects messages for up to `batch_interval_s`, and sends them as one frame."""
 
@@ -174,12 +195,12 @@ class Link(Protocol[Outgoing]):
     def received_bytes(self) -> int: ...
 
     def send(self, message: Outgoing, size_bytes: int = 0) -> None:
-        """Messages keep their order. `size_bytes` lets a batch end before it grows large."""
+        """Messages keep their order by `get_stream`. `size_bytes` lets a batch end before it grows large."""
 
     def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
         """An urgent message may overtake the batches, and any other may be overtaken by them."""
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
-        """The parts follow all messages so far."""
+        """The parts follow their job's messages so far."""
 
     def abort(self, reason: str) -> None: ...

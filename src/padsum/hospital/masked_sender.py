@@ -54,7 +54,7 @@ class MaskedSender:
             return reason is None
 
         if may_send():
-            self._uplink.send_masked(cast(Upload | Response, send.message), frame, may_send)
+            self._uplink.send_masked(cast(Upload | Response, send.message), frame, may_send, send.job_id)
 
     def _decline_round(self, send: Send, reason: str) -> None:
         is_holding = isinstance(send.message, Upload) and reason != UNRECORDED_REASON

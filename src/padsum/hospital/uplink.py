@@ -6,10 +6,8 @@ import ssl
 from collections.abc import Mapping
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from padsum.clock import get_monotonic_time
-from padsum.datapath.blobs import BlobReceiver
+from padsum.datapath.blobs import BlobInbox
 from padsum.datapath.resumption import MessageSplitter
 from padsum.datapath.routes import Routes, get_near_limit
 from padsum.hospital.roster_exchange import RosterExchange
@@ -20,7 +18,6 @@ from padsum.protocol.messages import (
     Beacon,
     BlobPart,
     CoordinatorMessage,
-    Hello,
     HospitalMessage,
     LogHead,
     Probe,
@@ -81,7 +78,7 @@ class Uplink:
         self._hospital_id = hospital_id
         self._session = session
         self._routes = Routes(hospital_id)
-        self._blobs = BlobReceiver()
+        self._blobs = BlobInbox(session.is_subscribed)
         self._splitter = MessageSplitter()
         self._dialer = Dialer(context, connect, self._serve_channel, tasks)
         self._peers: dict[str, tuple[Identity, Address]] = {}
@@ -121,23 +118,22 @@ class Uplink:
         return tuple(connections)
 
     def encode_message(self, message: HospitalMessage) -> bytes:
-        if isinstance(message, Hello):
-            message = replace(message, blob_offsets=self._blobs.get_offsets())
-        return encode_message(message)
+        return encode_message(self._blobs.add_offsets(message))
 
-    def send(self, frame: bytes, is_urgent: bool, check: SendCheck | None = None) -> None:
+    def send(self, frame: bytes, is_urgent: bool, check: SendCheck | None = None, stream: str | None = None) -> None:
         """Without a route, the frame is dropped."""
         if self._name in self._channels:
             self.sent_at = get_monotonic_time()
-            self._channels[self._name].send(frame, is_urgent, check)
+            self._channels[self._name].send(frame, is_urgent, check, stream)
 
-    def send_masked(self, message: Upload | Response, frame: bytes, check: SendCheck) -> None:
+    def send_masked(self, message: Upload | Response, frame: bytes, check: SendCheck, job_id: str) -> None:
         """On a slow line, the messages of earlier rounds must not queue behind an upload."""
         if self._name in self._channels:
             self._masked_round_ids.add(message.round_id)
             self._masked_sent_at = get_monotonic_time()
             for item in self._splitter.build_frames(message, frame):
-                self.send(item, isinstance(message, Response), check)
+                # Uploads in parts share one stream, because the leader assembles one at a time.
+                self.send(item, isinstance(message, Response), check, job_id if item is frame else "")
 
     async def run(self) -> None:
         while True:
@@ -206,9 +202,8 @@ class Uplink:
                 self._handle_leader_message(name, self._leader_id, message)
 
     def _handle_leader_message(self, name: str, leader_id: int, message: CoordinatorMessage) -> None:
-        is_subscribed = isinstance(message, Publish) and self._session.is_subscribed(message.job_id)
         try:
-            message = self._blobs.attach_blob(message, is_subscribed)
+            message = self._blobs.attach_blob(message)
         except ProtocolError as error:
             self._session.refuse_frame(name, error)
             self._remove_channel(name)

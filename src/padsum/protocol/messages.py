@@ -93,6 +93,7 @@ class BlobPart(BaseMessage, frozen=True):
     digest: Digest
     size_bytes: Annotated[int, msgspec.Meta(gt=0, le=MAX_BLOB_BYTES)]
     offset: Offset
+    job_id: Text
     data: memoryview
 
 

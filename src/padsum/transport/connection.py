@@ -95,6 +95,10 @@ class Connection(asyncio.Protocol):
     def is_receiving(self) -> bool:
         return self.framing.is_receiving
 
+    @property
+    def has_backlog(self) -> bool:
+        return self._queue.unsent_bytes > 0
+
     def get_peer_certificate(self) -> bytes:
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
         return self._peer_certificate
