@@ -9,7 +9,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.round_log import RoundStore
 from padsum.dashboard.history import build_history
 from padsum.learning.job import JobSpec
@@ -87,8 +86,6 @@ async def run_benchmark(directory, round_count, job_count):
     assert sum(job.round_count for job in jobs) == round_count
     progress = await time_operation("load the first job", Archive(log, directory).get_progress(1))
     assert progress.job_id == jobs[0].job_id
-    _, saved = await time_operation("find round 777", bisect_saved_rounds(log, lambda _, body: body.round_id >= 777))
-    assert saved.round_id == 777
     history = await time_operation("build the dashboard's history", build_history(Archive(log, directory)))
     assert sum(column.bucket.saved_count for column in history.columns) == jobs[-1].round_count
     assert 7.9 < history.columns[-1].epsilon <= 8

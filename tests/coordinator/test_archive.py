@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from padsum.coordinator import retention
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.requests import PrunedError
 from padsum.dashboard.history import build_history
 from padsum.errors import ConfigError, PadsumError
@@ -45,7 +44,7 @@ class MemoryLog:
             model = model.replace_progress(replace(model.progress, round_count=100))
             self.blobs[model.digest] = model.serialize()
             self.append_entry(JobChanged("stopped", model.digest, False))
-        self.state = SimpleNamespace(index=len(self.entries), pruned_index=0)
+        self.state = SimpleNamespace(index=len(self.entries), pruned_indexes={})
 
     def append_entry(self, body):
         previous_hash = self.entries[-1].entry_hash if self.entries else b""
@@ -61,17 +60,21 @@ class MemoryLog:
         return self.blobs[digest]
 
 
-async def test_bisection_finds_the_first_saved_round_from_every_round_id():
-    log = MemoryLog("a", "b")
-    for round_id in range(1, 603):
-        found = await bisect_saved_rounds(log, lambda _, body, round_id=round_id: body.round_id >= round_id)
-        assert (found and found[1].round_id) == (round_id + -round_id % 3 if round_id <= 600 else None)
+async def test_only_saved_rounds_are_found_by_their_ids(tmp_path):
+    archive = Archive(log := MemoryLog("a", "b"), tmp_path)
+    log.blobs[b""] = b"aggregate"
+    for round_id in range(1, 604):
+        if round_id % 3 or round_id > 600:
+            with pytest.raises(PadsumError, match="is not a saved round"):
+                await archive.get_aggregate(round_id)
+        else:
+            assert (await archive.get_aggregate(round_id)).record.round_id == round_id
 
 
 async def test_saved_index_avoids_a_scan_and_keeps_the_names_of_pruned_jobs(tmp_path):
     log = MemoryLog("a", "b", "b")
     await Archive(log, tmp_path).job_index.save_file()
-    log.read_count, log.state.pruned_index, archive = 0, 400, Archive(log, tmp_path)
+    log.read_count, log.state.pruned_indexes, archive = 0, {"": 400}, Archive(log, tmp_path)
     jobs = await archive.list_jobs()
     assert [(job.name, job.round_count, job.last_round_id) for job in jobs[:2]] == [("a", 100, 300), ("b", 100, 600)]
     assert log.read_count == 1
@@ -152,7 +155,7 @@ async def test_job_keeps_its_identity_when_its_first_model_is_pruned(tmp_path):
     log = MemoryLog()
     model = start_job(log, "a")
     append_checkpoint(log, model, 1, round_count=3)
-    log.state.pruned_index = 2
+    log.state.pruned_indexes = {"": 2}
     del log.blobs[model.digest]
     (job,) = await Archive(log, tmp_path).list_jobs()
     assert (job.name, job.job_id, job.is_finished) == ("a", model.progress.job_id, True)
@@ -221,9 +224,9 @@ async def prune_earlier_jobs(log, archive):
 
     log.get_round_leadership = lambda: SimpleNamespace(commit=commit)
     kept_digests = {log.entries[-1].body.model_digest}
-    await retention._commit_prune(log, archive, prune := AggregatesPruned(log.state.index, 9))
+    await retention.commit_prunes(log, archive, [prune := AggregatesPruned(log.state.index, 9)])
     assert log.entries[-1].body == prune
-    log.state.pruned_index = prune.checkpoint_index
+    log.state.pruned_indexes = {"": prune.checkpoint_index}
     kept_digests |= {entry.body.model_digest for entry in log.entries if isinstance(entry.body, JobArchived)}
     log.blobs = {digest: log.blobs[digest] for digest in kept_digests}
 

@@ -24,7 +24,7 @@ from padsum.learning.model import create_model
 from padsum.operations.backup import (
     apply_retention,
     create_backup,
-    find_first_kept_round,
+    find_first_kept_index,
     get_default_retention,
     require_complete_backup,
 )
@@ -440,8 +440,10 @@ async def test_leader_commits_a_prune_for_which_a_disk_was_freed(cluster, is_fol
     leader_id, follower_id, _ = await cluster.save_rounds(2, has_checkpoint=True)
     await cluster.wait_until_healthy()
     replica, checkpoint = cluster.replicas[leader_id], cluster.saved_entries[-1]
-    cluster.replicas[follower_id if is_follower else leader_id]._store.release_blobs(checkpoint.index)
-    await wait_until_async(lambda: replica.released_index == checkpoint.index, "the leader knew of the release")
+    cluster.replicas[follower_id if is_follower else leader_id]._store.release_blobs("", checkpoint.index)
+    await wait_until_async(
+        lambda: replica.get_uncommitted_prunes() == {"": checkpoint.index}, "the leader knew of the release"
+    )
 
     task = asyncio.create_task(complete_prunes(replica, Archive(replica, cluster.configs[leader_id].data_directory)))
     await wait_until_async(lambda: replica.state.pruned_round_id == checkpoint.body.round_id, "the prune was committed")
@@ -477,7 +479,7 @@ async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_pa
     await create_backup(operator, backup_directory)
     next(backup_directory.glob(f"blobs/*/{body.model_digest.hex()}")).unlink()
 
-    with pytest.raises(BackupError, match="no model of the last job remains"):
+    with pytest.raises(BackupError, match="no model of job 1 remains"):
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
 
 
@@ -580,9 +582,11 @@ async def test_backup_names_the_coordinators_while_their_reads_fail(cluster, tmp
 async def test_retention_of_six_hours_keeps_each_round_that_may_be_recent(ages_h, expected_round_id):
     async def iterate_rounds():
         for round_id, age_h in enumerate(ages_h, 1):
-            yield SimpleNamespace(wall_time=-3600 * age_h, body=RoundSaved(round_id, (1,), 1, b"", b"", True))
+            yield SimpleNamespace(
+                index=round_id, wall_time=-3600 * age_h, body=RoundSaved(round_id, (1,), 1, b"", b"", True)
+            )
 
-    assert await find_first_kept_round(iterate_rounds(), 0, 6 * 3600) == expected_round_id
+    assert await find_first_kept_index(iterate_rounds(), 0, 6 * 3600) == expected_round_id
 
 
 @pytest.mark.parametrize("segment_index", [1, -1])

@@ -92,8 +92,7 @@ class Log(ReplicaStore):
 
 
 def build_peers(*logs):
-    heartbeats = {0: SimpleNamespace(pruned_index=max(log.state.pruned_index for log in logs))}
-    return SimpleNamespace(get_live_peers=lambda: logs, heartbeats=heartbeats)
+    return SimpleNamespace(get_live_peers=lambda: logs)
 
 
 async def follow_peer(monkeypatch, log, peer):
@@ -149,7 +148,7 @@ async def test_prune_of_another_log_deletes_nothing_before_or_after_the_replacem
     await follower.copy_from(leader)
     await pruning.delete_pruned_blobs(follower)
 
-    assert follower.progress.checkpoint.index == leader.state.pruned_index
+    assert follower.progress.released_indexes == leader.state.pruned_indexes
     assert follower.list_intact(lost_entries) == [True] * 3
     assert await follower.list_replaced_digests() >= {entry.body.aggregate_digest for entry in lost_entries}
 
@@ -183,14 +182,13 @@ async def test_last_model_of_a_job_stays_until_its_archive_is_intact(monkeypatch
     await leader.write_blob(archive_entry, digest, model)
     await pruning.delete_pruned_blobs(leader)
     assert leader.list_intact([*entries, archive_entry]) == [False] * 5 + [True]
-    assert leader.progress.pruned_index == leader.state.pruned_index
+    assert leader.progress.deleted_indexes == leader.state.pruned_indexes
 
 
 async def test_full_disk_is_freed_ahead_of_the_commit_only_in_a_log_that_a_majority_holds(leader, follower):
     entries = [await leader.start_job()]
     await follower.copy_from(leader)
-    await leader.save_round(has_checkpoint=True)
-    checkpoint = leader.snapshots[0].position
+    checkpoint = await leader.save_round(has_checkpoint=True)
     for is_shared in (False, True):
         if is_shared:
             await follower.copy_from(leader)
@@ -198,7 +196,7 @@ async def test_full_disk_is_freed_ahead_of_the_commit_only_in_a_log_that_a_major
         await pruning.delete_pruned_blobs(leader)
         assert leader.list_intact(entries) == [not is_shared]
     async with Log(leader.directory) as restarted:
-        assert restarted.pruned_index == checkpoint.index
+        assert restarted.pruned_indexes == {"": checkpoint.index}
 
 
 @pytest.mark.parametrize("is_moved", [False, True], ids=["truncated", "moved away"])

@@ -19,8 +19,8 @@ FAULT_KINDS = {
 }
 
 
-async def take_any_entry(find_checkpoint, store, first_index, last_index):
-    return (await store.read_records(last_index, 1))[0].entry if first_index <= last_index else None
+async def take_any_entry(find_checkpoint, store, series_id, indexes):
+    return (await store.read_records(indexes[-1], 1))[0].entry if indexes else None
 
 
 async def skip_verification(verify_blobs, store, entry):
@@ -46,7 +46,7 @@ BUGS = {
     "prune_of_another_log": (
         "recovery",
         "without a prune of the log",
-        {"replication.pruning.fetch_pruned_index": lambda fetch, peer, _: fetch(peer, LogPosition())},
+        {"replication.pruning.fetch_pruned_indexes": lambda fetch, peer, _: fetch(peer, LogPosition())},
     ),
     "lost_rounds_are_not_kept": (
         "recovery",

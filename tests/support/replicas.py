@@ -77,7 +77,7 @@ async def serve_replica(replica, config):
     async def handle_request(request):
         if isinstance(request, PruneAggregates):
             await verify_log(replica)
-            return await prune_aggregates(replica, Archive(replica, config.data_directory), request.before_round_id)
+            return await prune_aggregates(replica, Archive(replica, config.data_directory), request)
         return await replica.handle_operator_request(request)
 
     async def handle_connection(connection):
@@ -126,7 +126,7 @@ class ReplicaCluster:
     async def prune_aggregates(self, leader_id, before_round_id):
         await verify_log(replica := self.replicas[leader_id])
         return await prune_aggregates(
-            replica, Archive(replica, self.configs[leader_id].data_directory), before_round_id
+            replica, Archive(replica, self.configs[leader_id].data_directory), PruneAggregates(before_round_id)
         )
 
     async def stop(self, *replica_ids):

@@ -8,6 +8,22 @@ import typer
 from padsum.cli.arguments import FederationArgument, OperatorArgument, YesOption
 from padsum.cli.member import OfflineOption, publish_members
 
+JobScopeOption = Annotated[
+    str | None, typer.Option("--job", metavar="JOB", help="Prune only this job: its number, ID or name. Default: all.")
+]
+
+
+def _find_job_number(directory: Path, job: str | None) -> int | None:
+    from padsum.api.calls import call_coordinators
+    from padsum.operations.results import find_job_number
+
+    return None if job is None else call_coordinators(directory, lambda client: find_job_number(client, job))
+
+
+def _describe_kept_rounds(round_id: int, job_number: int | None) -> str:
+    scope = "" if job_number is None else f" of job {job_number}"
+    return f"The coordinators keep the aggregates{scope} from round {round_id} on."
+
 
 def back_up_log(
     directory: OperatorArgument,
@@ -16,6 +32,7 @@ def back_up_log(
         float | None,
         typer.Option(help="Then prune older rounds, if this backup holds them. Default: retention_days in node.toml."),
     ] = None,
+    job: JobScopeOption = None,
 ) -> None:
     """Copy the round log, aggregates and checkpoints from the running coordinators, and verify the copy."""
     import asyncio
@@ -25,7 +42,7 @@ def back_up_log(
     from padsum.operations.backup import apply_retention, create_backup, get_default_retention, require_complete_backup
 
     check_range("--retention-days", retention_days or 0, 0, MAX_RETENTION_DAYS)
-    config = load_operator_config(directory)
+    config, job_number = load_operator_config(directory), _find_job_number(directory, job)
     manifest = asyncio.run(create_backup(config, output_directory))
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
     require_complete_backup(manifest)
@@ -40,9 +57,9 @@ def back_up_log(
             f"it, and the coordinators have {cause} them. It cannot export the rounds that need those models."
         )
     if (retention_days := get_default_retention(config) if retention_days is None else retention_days) is not None:
-        oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))
+        oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days, job_number))
         if oldest_round_id is not None:
-            print(f"The coordinators keep the aggregates from round {oldest_round_id or 1} on.")
+            print(_describe_kept_rounds(oldest_round_id or 1, job_number))
 
 
 def restore_log(
@@ -80,21 +97,25 @@ def restore_log(
 def prune_aggregates(
     directory: OperatorArgument,
     before_round: Annotated[int, typer.Option(min=1, max=2**62, help="The oldest round whose aggregate must stay.")],
+    job: JobScopeOption = None,
     yes: YesOption = False,
 ) -> None:
-    """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
+    """Delete old aggregates and checkpoints at all coordinators, up to each job's latest checkpoint that permits it."""
     from padsum.api.calls import call_coordinators
     from padsum.operations import maintenance
 
+    job_number = _find_job_number(directory, job)
     if not yes:
+        scope = "except each job's last" if job_number is None else f"of job {job_number} and except its last"
         typer.confirm(
-            f"Aggregates and models before round {before_round}, except each job's last, will exist only in backups. "
-            "Prune?",
+            f"Aggregates and models before round {before_round}, {scope}, will exist only in backups. Prune?",
             abort=True,
         )
-    oldest_round_id = call_coordinators(directory, lambda client: maintenance.prune_aggregates(client, before_round))
+    oldest_round_id = call_coordinators(
+        directory, lambda client: maintenance.prune_aggregates(client, before_round, job_number)
+    )
     if oldest_round_id:
-        print(f"The coordinators keep the aggregates from round {oldest_round_id} on, which has a checkpoint.")
+        print(_describe_kept_rounds(oldest_round_id, job_number))
     else:
         print(f"Nothing was pruned: no round up to {before_round} has a checkpoint.")
 

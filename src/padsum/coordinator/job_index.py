@@ -1,4 +1,4 @@
-"""Where each job lies in the round log, and the timeline of the latest one.
+"""Where each job lies in the round log, and its timeline.
 
 Every figure is copied from a job's model, or from the entry that the leader wrote with it. The file is a cache: a
 missing, damaged or outdated one is rebuilt from the log.
@@ -6,36 +6,81 @@ missing, damaged or outdated one is rebuilt from the log.
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from padsum.coordinator.log_reader import LogReader, iterate_entries
+from padsum.coordinator.job_entries import EntryKind, EntryRow, JobEntries
+from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_indexes
 from padsum.coordinator.models import replay_entries
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.requests import JobInfo, NoJobError
 from padsum.coordinator.timeline import Timeline
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import (
+    Entry,
+    JobArchived,
+    JobChanged,
+    JobScheduled,
+    LogRecovered,
+    RosterChanged,
+    RoundAbandoned,
+    RoundSaved,
+)
 from padsum.storage import FileWriter, decode_with_checksum, encode_with_checksum, write_durably
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 FILE_NAME = "jobs.json"
-# A restart reads at most this many entries again.
+# The file is written once it is this many entries behind the log, plus one for each SAVED_BYTES_PER_ENTRY of its size.
 SAVE_INTERVAL_ENTRY_COUNT = 512
+SAVED_BYTES_PER_ENTRY = 4096
+
+JobBody = RoundSaved | RoundAbandoned | JobChanged | JobScheduled
 
 
-class _IndexFile(msgspec.Struct, frozen=True):
+class IndexedJob(msgspec.Struct):
+    """`series_id` is the job ID in its first entry. An ended job has a `timeline` only on request."""
+
+    info: JobInfo
+    series_id: str
+    entries: JobEntries = msgspec.field(default_factory=JobEntries)
+    timeline: Timeline | None = msgspec.field(default_factory=Timeline)
+    # Whether `info` and `delta` have the settings of the job's last change.
+    has_settings: bool = False
+    delta: float | None = None
+
+    @property
+    def has_ended(self) -> bool:
+        return self.info.is_finished or self.info.status in ("stopped", "ended")
+
+    def needs_entry(self, entry: Entry) -> bool:
+        """Return whether the last model is rebuilt from the blobs of `entry`."""
+        if self.info.archived_digest or self.info.status == "ended" or entry.index < self.info.checkpoint_index:
+            return False
+        return bool(self.entries.list_version_indexes(entry.index, entry.index))
+
+    def needs_archive(self, pruned_indexes: Mapping[str, int]) -> bool:
+        """Return whether those prunes pass the last model, as for a discarded job or one of an earlier release."""
+        return not self.info.archived_digest and self.info.version_index < pruned_indexes.get(self.series_id, 0)
+
+
+class _IndexFile(msgspec.Struct):
     """Describes the log up to the entry with `index` and `entry_hash`. Its last roster is in entry `roster_index`."""
 
     format_version: int
     index: int = 0
     entry_hash: bytes = b""
     roster_index: int = 0
-    jobs: tuple[JobInfo, ...] = ()
-    timeline: Timeline = msgspec.field(default_factory=Timeline)
+    recovery_indexes: list[int] = []
+    # By job number, the model of its last JobArchived entry.
+    archived_digests: dict[int, bytes] = {}
+    jobs: list[IndexedJob] = []
+    # By the job ID in an entry, the index in `jobs`.
+    job_indexes: dict[str, int] = {}
 
 
 class JobIndex:
@@ -43,140 +88,215 @@ class JobIndex:
         self._write_file = write_file
         self._log = log
         self._path = directory / FILE_NAME
-        self._content = self._saved_content = _read_file(self._path)
+        self._content = _read_file(self._path)
+        self._saved_index, self._saved_bytes = self._content.index, 0
         self._lock = asyncio.Lock()
 
-    async def list_jobs(self) -> tuple[JobInfo, ...]:
-        """Read the entries since the previous call, and return all jobs, the oldest first."""
+    @property
+    def recovery_indexes(self) -> list[int]:
+        """The forced recoveries, as of the last `read_jobs`."""
+        return self._content.recovery_indexes
+
+    @property
+    def archived_digests(self) -> dict[int, bytes]:
+        return self._content.archived_digests
+
+    def get_series_id(self, job_id: str) -> str:
+        """Return the `series_id` of the job that an entry names, as of the last `read_jobs`."""
+        job_index = self._content.job_indexes.get(job_id)
+        return job_id if job_index is None else self._content.jobs[job_index].series_id
+
+    async def read_jobs(self) -> list[IndexedJob]:
+        """Read the entries since the previous call, and return all jobs, the oldest first.
+
+        A cancelled call keeps its progress.
+        """
         async with self._lock:
-            content = self._content
-            last_entries = await self._log.read_entries(content.index, 1) if content.index else []
-            if [entry.entry_hash for entry in last_entries] != [content.entry_hash]:
-                content = _IndexFile(FORMAT_VERSION)
-            jobs, timeline, roster_index, entry = (
-                list(content.jobs),
-                content.timeline.copy(),
-                content.roster_index,
-                None,
-            )
-            async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
-                roster_index = entry.index if isinstance(entry.body, RosterChanged) else roster_index
-                _apply_entry(jobs, entry, roster_index)
-                if jobs:
-                    timeline = await self._extend_timeline(timeline, jobs[-1], entry)
-            if entry is not None:
-                content = replace(content, index=entry.index, entry_hash=entry.entry_hash, roster_index=roster_index)
+            last_entries = await self._log.read_entries(self._content.index, 1) if self._content.index else []
+            if [entry.entry_hash for entry in last_entries] != [self._content.entry_hash]:
+                self._content = _IndexFile(FORMAT_VERSION)
+            content, last_entry = self._content, None
+            try:
+                async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
+                    spent_cost = await self._read_spent_cost(entry)
+                    if (job := _apply_entry(content, entry)) is not None and job.timeline is not None:
+                        job.timeline.add_entry(entry, spent_cost)
+                    last_entry = entry
+            finally:
+                if last_entry is not None:
+                    content.index, content.entry_hash = last_entry.index, last_entry.entry_hash
             number = 0
-            for index, job in enumerate(jobs):
-                job = await self._complete_job(job, timeline if job is jobs[-1] else Timeline())
-                if not job.is_finished and job.status != "stopped" and index < len(jobs) - 1:
-                    # A recovery has discarded the job, or no model is left to show that it has finished.
-                    job = replace(job, status="ended")
-                # A recovery can have lost jobs, whose numbers the next signed statement skips.
-                number = max(job.number, number + 1)
-                jobs[index] = replace(job, number=number)
-            self._content = replace(content, jobs=tuple(jobs), timeline=timeline)
-            return self._content.jobs
+            for job in content.jobs:
+                await self._complete_job(job)
+                if job.series_id == UNNAMED_JOB_ID or not job.info.number:
+                    # A recovery can have lost jobs, whose numbers the next signed statement skips.
+                    job.info = replace(job.info, number=max(job.info.number, number + 1))
+                if job.series_id == UNNAMED_JOB_ID and not job.has_ended and job is not content.jobs[-1]:
+                    # Up to 0.4.0, a new job replaced its predecessor. No model is left to show that it had finished.
+                    job.info = replace(job.info, status="ended")
+                number = max(number, job.info.number)
+            return list(content.jobs)
 
-    def get_cached_jobs(self, entry_hash: bytes) -> tuple[JobInfo, ...]:
+    async def list_jobs(self) -> tuple[JobInfo, ...]:
+        return tuple(job.info for job in await self.read_jobs())
+
+    async def find_job(self, number: int | None) -> IndexedJob:
+        """None stands for the latest job."""
+        if not (jobs := await self.read_jobs()):
+            raise NoJobError
+        if (job := next((job for job in reversed(jobs) if number in (None, job.info.number)), None)) is None:
+            raise PadsumError(f"job_number={number} is not in `padsum job list`")
+        return job
+
+    def get_cached_jobs(self, entry_hash: bytes) -> list[IndexedJob]:
         """Return the jobs without reading the log, or none unless the index ends at the entry with `entry_hash`."""
-        return self._content.jobs if self._content.entry_hash == entry_hash else ()
+        return list(self._content.jobs) if self._content.entry_hash == entry_hash else []
 
-    async def get_timeline(self) -> tuple[tuple[JobInfo, ...], Timeline]:
-        """Return all jobs, and the timeline of the last one."""
-        return await self.list_jobs(), self._content.timeline
+    async def get_timeline(self, job_number: int | None = None) -> tuple[tuple[JobInfo, ...], Timeline]:
+        """Return all jobs, and the timeline of one of them, by default the latest."""
+        if not (jobs := await self.list_jobs()):
+            return jobs, Timeline()
+        job = await self.find_job(job_number)
+        async with self._lock:
+            if (timeline := job.timeline) is None:
+                timeline = Timeline()
+                indexes = [row.entry_index for row in job.entries.iterate_backwards(1, self._content.index)]
+                async for entry in iterate_indexes(self._log, reversed(indexes)):
+                    timeline.add_entry(entry, await self._read_spent_cost(entry))
+                job.timeline = timeline
+            return tuple(item.info for item in self._content.jobs), replace(timeline.copy(), delta=job.delta)
 
-    async def save_file(self, min_entry_count: int = SAVE_INTERVAL_ENTRY_COUNT) -> None:
+    async def save_file(self, min_entry_count: int | None = None) -> None:
         """Update the file if it is at least `min_entry_count` entries behind the log."""
-        if abs(self._log.state.index - self._saved_content.index) >= min_entry_count:
-            await self.list_jobs()
-            content = self._content
-            await asyncio.to_thread(self._write_file, self._path, encode_with_checksum(content, msgspec.json))
-            self._saved_content = content
+        min_entry_count = min_entry_count or SAVE_INTERVAL_ENTRY_COUNT + self._saved_bytes // SAVED_BYTES_PER_ENTRY
+        if abs(self._log.state.index - self._saved_index) >= min_entry_count:
+            await self.read_jobs()
+            async with self._lock:
+                for job in self._content.jobs[:-1]:
+                    job.timeline = None if job.has_ended else job.timeline
+                index, data = self._content.index, encode_with_checksum(self._content, msgspec.json)
+            await asyncio.to_thread(self._write_file, self._path, data)
+            self._saved_index, self._saved_bytes = index, len(data)
 
-    async def _complete_job(self, job: JobInfo, timeline: Timeline) -> JobInfo:
-        """Add to `job` and its `timeline` what only a model holds."""
-        if job.name is None and (model := await self._load_model(job, job.checkpoint_index)):
+    async def _complete_job(self, job: IndexedJob) -> None:
+        """Add to `job` what only a model holds."""
+        if not job.has_settings and (model := await self._load_model(job, job.info.checkpoint_index)):
             progress, privacy = model.progress, model.job.privacy
             number = progress.signed_job and progress.signed_job.decode_statement().job_number
-            timeline.delta = privacy.delta if privacy.enabled else None
-            job = replace(
-                job,
-                number=number or job.number,
+            job.has_settings, job.delta = True, privacy.delta if privacy.enabled else None
+            job.info = replace(
+                job.info,
+                number=number or job.info.number,
                 name=model.job.name,
                 job_id=progress.job_id,
                 planned_round_count=model.job.rounds,
                 statistic_key=progress.statistic_key,
             )
-        if job.uncounted_index and (model := await self._load_model(job, job.version_index)):
-            timeline.set_spent_cost(model.spent_cost)
-            job = replace(job, round_count=model.round_count, uncounted_index=0)
-        return job
+        if job.info.uncounted_index and (model := await self._load_model(job, job.info.version_index)):
+            if job.timeline is not None:
+                job.timeline.set_progress(model.round_count, model.spent_cost)
+            job.info = replace(job.info, round_count=model.round_count, uncounted_index=0)
 
-    async def _extend_timeline(self, timeline: Timeline, job: JobInfo, entry: Entry) -> Timeline:
-        body = entry.body
-        if isinstance(body, JobChanged) and body.is_new_job:
-            return Timeline()
-        if isinstance(body, JobChanged) and timeline.buckets:
-            timeline.changed_round_id = timeline.buckets[-1].last_round_id
-        if isinstance(body, RoundSaved) and body.job_spent_cost is not msgspec.UNSET:
-            timeline.spent_cost = body.job_spent_cost
-        elif isinstance(body, RoundSaved):
-            model = await self._load_model(job, entry.index) if body.has_checkpoint else None
-            timeline.spent_cost = None if model is None else model.spent_cost
-        if isinstance(body, RoundSaved | RoundAbandoned):
-            timeline.add_round(body, entry.wall_time, job.round_count)
-        return timeline
-
-    async def _load_model(self, job: JobInfo, last_index: int) -> GlobalModel | None:
-        """Return the archived model, or else that after entry `last_index`, from the job's last checkpoint on."""
-        if job.archived_digest or job.checkpoint_index >= self._log.state.pruned_index:
+    async def _read_spent_cost(self, entry: Entry) -> float | None:
+        """Return the job's cost after a saved round. Up to 0.3.0, only a checkpoint has it."""
+        if not isinstance(body := entry.body, RoundSaved):
+            return None
+        if body.job_spent_cost is not msgspec.UNSET:
+            return body.job_spent_cost
+        if body.has_checkpoint and entry.index >= self._log.state.pruned_indexes.get(body.job_id, 0):
             with contextlib.suppress(PadsumError):
-                data = await self._log.read_blob(job.archived_digest or job.checkpoint_digest)
+                return (await asyncio.to_thread(load_model, await self._log.read_blob(body.model_digest))).spent_cost
+        return None
+
+    async def _load_model(self, job: IndexedJob, last_index: int) -> GlobalModel | None:
+        """Return the archived model, or else that after entry `last_index`, from the job's last checkpoint on."""
+        info = job.info
+        if info.archived_digest or info.checkpoint_index >= self._log.state.pruned_indexes.get(job.series_id, 0):
+            with contextlib.suppress(PadsumError):
+                data = await self._log.read_blob(info.archived_digest or info.checkpoint_digest)
                 history = ModelHistory(await asyncio.to_thread(load_model, data))
-                if not job.archived_digest:
-                    history = await replay_entries(self._log, history, job.checkpoint_index + 1, last_index, load_model)
+                if not info.archived_digest:
+                    indexes = job.entries.list_version_indexes(info.checkpoint_index + 1, last_index)
+                    history = await replay_entries(self._log, history, indexes, load_model)
                 return history.model if isinstance(history.model, GlobalModel) else None
         return None
 
 
-def _apply_entry(jobs: list[JobInfo], entry: Entry, roster_index: int) -> None:
-    body = entry.body
-    if isinstance(body, JobArchived):
-        # Only the job's last model counts. Up to 0.3.0, a damaged index could make a prune archive another one.
-        jobs[:] = [
-            replace(job, archived_digest=body.model_digest) if job.version_digest == body.model_digest else job
-            for job in jobs
-        ]
-        return
-    if isinstance(body, JobChanged) and not body.model_digest:
-        jobs[-1] = replace(jobs[-1], status="ended")
-        return
+def _apply_entry(content: _IndexFile, entry: Entry) -> IndexedJob | None:
+    """Return the job whose round or change `entry` is."""
+    match body := entry.body:
+        case JobScheduled() | RoundAbandoned() if body.job_id not in content.job_indexes:
+            pass
+        case RoundSaved() | RoundAbandoned() | JobChanged() | JobScheduled():
+            job = _select_job(content, entry, body)
+            job.info = _apply_job_entry(job.info, entry, content.roster_index)
+            job.has_settings &= not isinstance(body, JobChanged) or not body.model_digest
+            job.entries.append(EntryRow(entry.index, job.info.last_round_id or 0, _get_kind(job, body)))
+            return job
+        case RosterChanged():
+            content.roster_index = entry.index
+        case LogRecovered(is_forced=True):
+            content.recovery_indexes.append(entry.index)
+        case JobArchived():
+            content.archived_digests[body.job_number] = body.model_digest
+            # Only the job's last model counts. Up to 0.3.0, a damaged index could make a prune archive another one.
+            for job in content.jobs:
+                if job.info.version_digest == body.model_digest:
+                    job.info = replace(job.info, archived_digest=body.model_digest)
+    return None
+
+
+def _select_job(content: _IndexFile, entry: Entry, body: JobBody) -> IndexedJob:
+    job_index = content.job_indexes.get(body.job_id)
+    if isinstance(body, JobChanged) and (body.is_new_job or job_index is None):
+        # The first change after an upgrade names the last job of the earlier release.
+        job_index = None if body.is_new_job else content.job_indexes.get(UNNAMED_JOB_ID)
+    if job_index is None:
+        job_index = len(content.jobs)
+        content.jobs.append(IndexedJob(JobInfo(0, entry.wall_time), body.job_id))
+    content.job_indexes[body.job_id] = job_index
+    return content.jobs[job_index]
+
+
+def _get_kind(job: IndexedJob, body: JobBody) -> EntryKind:
+    if isinstance(body, RoundSaved):
+        return EntryKind.SAVED_CHECKPOINT if body.has_checkpoint else EntryKind.SAVED
     if isinstance(body, JobChanged):
-        if body.is_new_job or not jobs:
-            jobs.append(JobInfo(1, entry.wall_time))
+        return EntryKind.CHANGED if body.job_id == job.series_id else EntryKind.UPGRADED
+    return EntryKind.OTHER
+
+
+def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobInfo:
+    body = entry.body
+    if isinstance(body, JobScheduled):
+        return replace(previous, status=body.status, **asdict(body.schedule))
+    if isinstance(body, JobChanged) and not body.model_digest:
+        return replace(previous, status="ended")
+    if isinstance(body, JobChanged):
         # After a recovery, this can be an earlier model of the job.
-        job = replace(jobs[-1], name=None, status=body.status, uncounted_index=entry.index)
-        job = replace(job, job_id=body.job_id or job.job_id)
-    elif isinstance(body, RoundSaved) and jobs:
-        job = jobs[-1]
-        round_count = job.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count
+        job = replace(previous, status=body.status, uncounted_index=entry.index, job_id=body.job_id or previous.job_id)
+        if body.summary is not None:
+            job = replace(job, number=body.summary.number, name=body.summary.name, hospital_ids=body.summary.cohort_ids)
+        if body.schedule is not None:
+            job = replace(job, **asdict(body.schedule))
+    elif isinstance(body, RoundSaved):
+        round_count = previous.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count
         job = replace(
-            job,
+            previous,
             round_count=round_count,
             uncounted_index=entry.index if body.job_round_count is msgspec.UNSET else 0,
-            first_round_id=job.first_round_id or (body.round_id if round_count else None),
+            first_round_id=previous.first_round_id or (body.round_id if round_count else None),
             last_round_id=body.round_id,
-            saved_round_count=job.saved_round_count + 1,
+            saved_round_count=previous.saved_round_count + 1,
         )
     else:
-        return
+        return previous
     if isinstance(body, JobChanged) or body.has_checkpoint:
         job = replace(job, checkpoint_index=entry.index, checkpoint_digest=body.model_digest)
-    earlier_indexes = job.roster_indexes if jobs[-1].saved_round_count else ()
+    earlier_indexes = job.roster_indexes if previous.saved_round_count else ()
     if roster_index and roster_index not in earlier_indexes and (isinstance(body, RoundSaved) or not earlier_indexes):
         job = replace(job, roster_indexes=(*earlier_indexes, roster_index))
-    jobs[-1] = replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
+    return replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
 
 
 def _read_file(path: Path) -> _IndexFile:

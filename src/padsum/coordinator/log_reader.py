@@ -1,12 +1,13 @@
 """Searches in the round log, at a replica or in a backup."""
 
-from collections.abc import AsyncIterator, Callable
+import itertools
+from collections.abc import AsyncIterator, Iterable, Mapping
 from typing import Protocol
 
-from padsum.protocol.log import Entry, RoundSaved
+from padsum.errors import PadsumError
+from padsum.protocol.log import Entry
 
 ENTRY_BATCH_COUNT = 256
-_PROBE_BATCH_COUNT = 8
 
 
 class LogExtent(Protocol):
@@ -14,11 +15,11 @@ class LogExtent(Protocol):
     def index(self) -> int: ...
 
     @property
-    def pruned_index(self) -> int: ...
+    def pruned_indexes(self) -> Mapping[str, int]: ...
 
 
 class LogReader(Protocol):
-    """The committed entries up to `state.index`, and the blobs of those from `state.pruned_index` on."""
+    """The committed entries up to `state.index`, and each job's blobs from `state.pruned_indexes` on."""
 
     @property
     def state(self) -> LogExtent: ...
@@ -28,14 +29,10 @@ class LogReader(Protocol):
     async def read_blob(self, digest: bytes) -> bytes: ...
 
 
-async def iterate_entries(
-    log: LogReader, first_index: int, last_index: int, batch_count: int = ENTRY_BATCH_COUNT
-) -> AsyncIterator[Entry]:
-    """`batch_count` is the size of the first read."""
-    while first_index <= last_index:
-        for entry in await log.read_entries(first_index, min(batch_count, last_index + 1 - first_index)):
+async def iterate_entries(log: LogReader, first_index: int, last_index: int) -> AsyncIterator[Entry]:
+    for start_index in range(first_index, last_index + 1, ENTRY_BATCH_COUNT):
+        for entry in await log.read_entries(start_index, min(ENTRY_BATCH_COUNT, last_index + 1 - start_index)):
             yield entry
-        first_index, batch_count = first_index + batch_count, ENTRY_BATCH_COUNT
 
 
 async def iterate_entries_backwards(log: LogReader, first_index: int, last_index: int) -> AsyncIterator[Entry]:
@@ -45,19 +42,13 @@ async def iterate_entries_backwards(log: LogReader, first_index: int, last_index
             yield entry
 
 
-async def bisect_saved_rounds(
-    log: LogReader, is_reached: Callable[[Entry, RoundSaved], bool]
-) -> tuple[Entry, RoundSaved] | None:
-    """Return the first saved round for which `is_reached` is true. It must be true for all later ones too."""
-    low_index, high_index, found = 1, log.state.index, None
-    while low_index <= high_index:
-        middle_index, probe = (low_index + high_index) // 2, None
-        async for entry in iterate_entries(log, middle_index, high_index, _PROBE_BATCH_COUNT):
-            if isinstance(entry.body, RoundSaved):
-                probe = entry, entry.body
-                break
-        if probe is None or is_reached(*probe):
-            found, high_index = probe or found, middle_index - 1
-        else:
-            low_index = probe[0].index + 1
-    return found
+async def iterate_indexes(log: LogReader, indexes: Iterable[int]) -> AsyncIterator[Entry]:
+    """Yield the entries with these rising or falling indexes. Those that are close together share one read."""
+    for _, group in itertools.groupby(indexes, lambda index: (index - 1) // ENTRY_BATCH_COUNT):
+        first_index = min(selected_indexes := list(group))
+        entries = await log.read_entries(first_index, max(selected_indexes) + 1 - first_index)
+        by_index = {entry.index: entry for entry in entries}
+        for index in selected_indexes:
+            if index not in by_index:
+                raise PadsumError(f"the log has no readable entry with index={index}")
+            yield by_index[index]

@@ -20,16 +20,20 @@ class GetLogPosition(Request, frozen=True):
     index: Index | None = None
 
 
-class PruneAggregates(Request, frozen=True):
-    """For the leader. The reply is the ID of the oldest round that is kept, or 0 if nothing has ever been pruned."""
+class PruneScope(Request, frozen=True):
+    """A prune keeps the rounds from `before_round_id` on, those from entry `before_index` on, and all other jobs."""
 
     before_round_id: int
+    job_number: int | None = None
+    before_index: int | None = None
 
 
-class FreeDiskSpace(Request, frozen=True):
+class PruneAggregates(PruneScope, frozen=True):
+    """For the leader. The reply is the ID from which all rounds in scope are kept, or 0 if none has been pruned."""
+
+
+class FreeDiskSpace(PruneScope, frozen=True):
     """A replica with a full disk deletes what PruneAggregates would release, so that this can be committed."""
-
-    before_round_id: int
 
 
 class RestartCoordinator(Request, frozen=True):

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards
+from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards, iterate_indexes
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
@@ -60,7 +60,9 @@ class ModelStore:
         """Return whether the last job has logged `digest` after `earlier_digest`, since its last completed recovery."""
         digests: list[bytes] = []
         state = self._replica.state
-        async for entry in iterate_entries_backwards(self._replica, max(state.pruned_index, 1), state.index):
+        async for entry in iterate_entries_backwards(
+            self._replica, max([1, *state.pruned_indexes.values()]), state.index
+        ):
             if isinstance(body := entry.body, LogRecovered) and body.is_forced and digests:
                 # `earlier_digest` may be from the request for that recovery.
                 return False
@@ -113,9 +115,9 @@ async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader
 
 
 async def replay_entries(
-    log: LogReader, history: ModelHistory, first_index: int, last_index: int, load_model: ModelLoader
+    log: LogReader, history: ModelHistory, indexes: Iterable[int], load_model: ModelLoader
 ) -> ModelHistory:
-    async for entry in iterate_entries(log, first_index, last_index):
+    async for entry in iterate_indexes(log, indexes):
         history = await _apply_entry(log, history, entry, load_model)
     return history
 
@@ -125,7 +127,7 @@ async def find_recoverable_model(
 ) -> Model | None:
     """Return the last model that the available blobs give, of the job at `last_index` or else of the latest one."""
     last_index = last_index or log.state.index
-    async for entry in iterate_entries_backwards(log, max(log.state.pruned_index, 1), last_index):
+    async for entry in iterate_entries_backwards(log, max([1, *log.state.pruned_indexes.values()]), last_index):
         body, history = entry.body, None
         if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
             with contextlib.suppress(BlobUnavailableError):

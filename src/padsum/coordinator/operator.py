@@ -16,7 +16,7 @@ from padsum.coordinator.models import ModelStore, copy_logged_costs, find_recove
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
-from padsum.coordinator.retention import complete_prunes, plan_prune, prune_aggregates
+from padsum.coordinator.retention import complete_prunes, free_disk_space, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.statistics import attach_statistic
 from padsum.coordinator.status import FederationStatus
@@ -218,14 +218,12 @@ class OperatorService:
                 self._models.accepted_loss = request.model_loss
             case maintenance_requests.RestartCoordinator():
                 await check_restart(self._config)
-            case maintenance_requests.FreeDiskSpace(before_round_id):
-                await self._replica.wait_until_running()
-                if (prune := await plan_prune(self._replica, before_round_id)) is not None:
-                    await self._replica.release_blobs_if_full(prune.checkpoint_index)
+            case maintenance_requests.FreeDiskSpace():
+                await free_disk_space(self._replica, self.archive, request)
                 return None
         try:
             if isinstance(request, maintenance_requests.PruneAggregates):
-                return await prune_aggregates(self._replica, self.archive, request.before_round_id)
+                return await prune_aggregates(self._replica, self.archive, request)
             return await self._replica.handle_operator_request(request)
         except LeadershipLostError as error:
             # Every maintenance request is idempotent, so the next leader may get it again.
@@ -281,8 +279,8 @@ class OperatorService:
 
     async def _query_archive(self, archive: Archive, query: requests.ArchiveQuery) -> object:
         match query:
-            case requests.GetRounds(count, before_index):
-                return await archive.get_rounds(count, before_index)
+            case requests.GetRounds(count, before_index, job_number):
+                return await archive.get_rounds(count, before_index, job_number)
             case requests.GetRoster(entry_index):
                 return (
                     self.rosters.signed_roster.roster if entry_index is None else await archive.get_roster(entry_index)

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from functools import partial
 from typing import Any
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -65,7 +67,8 @@ class RoundLeadership:
         self.is_handing_over = self.has_active_rounds = False
         self.conflict: str | None = None
         self._leadership, self._witnesses, self._create_entry = leadership, witnesses, create_entry
-        # Keeps concurrent commits in the order of their calls.
+        # Keep the concurrent commits of each job in the order of their calls.
+        self._job_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._lock = asyncio.Lock()
 
     @property
@@ -85,10 +88,13 @@ class RoundLeadership:
 
     async def append_entry(self, body: Body, blobs: Iterable[bytes]) -> Entry:
         """See `Leadership.propose_entry`. A LogError leaves the log unchanged."""
-        async with self._lock:
-            if not isinstance(body, log.ReplicationBody):
-                await self.require_no_conflict()
-            future = self._leadership.propose_entry(lambda state: self._create_entry(body, self.term, state), blobs)
+        create_entry, blobs = partial(self._create_entry, body, self.term), tuple(blobs)
+        async with self._job_locks.setdefault(getattr(body, "job_id", ""), asyncio.Lock()):
+            await self._leadership.stage_blobs(create_entry, blobs)
+            async with self._lock:
+                if not isinstance(body, log.ReplicationBody):
+                    await self.require_no_conflict()
+                future = self._leadership.propose_entry(create_entry, blobs)
         return await future
 
     async def confirm_term(self) -> None:
@@ -327,15 +333,17 @@ class RoundReplica(Replica[Entry, LogState]):
     async def release_blobs_if_full(self, checkpoint_index: int) -> None:
         """Replicas with space, or with a log in doubt, keep their copies until the prune is committed."""
         if not (self._store.has_space or self.get_unverified_reason()):
-            checkpoint = await self.get_log_position(checkpoint_index)
+            (checkpoint,) = await self.read_entries(checkpoint_index, 1)
             await release_shared_blobs(self._store, self._peers, checkpoint, self._machine.view.majority)
 
-    @property
-    def released_index(self) -> int:
-        """A member of this generation has released the blobs before that entry, possibly ahead of the commit."""
-        generation = self._machine.view.own.generation
-        members = [item for item in self._peers.heartbeats.values() if item.report.generation == generation]
-        return max([self._store.pruned_index, *(item.pruned_index for item in members)])
+    def get_uncommitted_prunes(self) -> dict[str, int]:
+        """Return, by series, the entry before which a member of this generation has released blobs without a commit."""
+        generation, indexes = self._machine.view.own.generation, self._store.uncommitted_prunes
+        for item in self._peers.heartbeats.values():
+            for series_id, index in item.released_indexes.items() if item.report.generation == generation else ():
+                if index > indexes.get(series_id, self.state.pruned_indexes.get(series_id, 0)):
+                    indexes[series_id] = index
+        return indexes
 
     async def _give_up_term(self, term: RoundLeadership) -> None:
         """A successor may be stopping too. If none takes over, the active rounds still end first."""

@@ -45,6 +45,8 @@ class GetRounds(BaseRequest, frozen=True):
 
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_ROUND_COUNT)]
     before_index: int | None = None
+    # By default, the rounds of all jobs.
+    job_number: int | None = None
 
 
 class GetModel(BaseRequest, frozen=True):
@@ -149,6 +151,8 @@ class RoundInfo(msgspec.Struct, frozen=True):
     abandon_reason: str | None
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
     restored_index: int | None = None
+    # Empty for a round of a release up to 0.4.0.
+    job_id: str = ""
 
 
 # "ended" is an earlier job whose last model is gone, or one at a hospital, which may have missed its last rounds.
@@ -184,6 +188,9 @@ class JobInfo(msgspec.Struct, frozen=True):
     archived_digest: bytes = b""
     statistic_key: str = ""
     saved_round_count: int = 0
+    interval_s: float | None = None
+    weight: float = 1.0
+    hospital_ids: tuple[int, ...] | None = None
 
     @property
     def is_finished(self) -> bool:

@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Iterable, Mapping, Sequence
 
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.log_reader import iterate_entries, iterate_entries_backwards
+from padsum.coordinator.job_entries import EntryKind, EntryRow
+from padsum.coordinator.job_index import IndexedJob
+from padsum.coordinator.maintenance_requests import PruneScope
 from padsum.coordinator.replica import RoundReplica
-from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
-from padsum.protocol.log import AggregatesPruned, JobArchived, RoundSaved
+from padsum.protocol.errors import LogError
+from padsum.protocol.log import AggregatesPruned, JobArchived
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import BlobUnavailableError
+from padsum.tasks import unwrap_task_errors
 
 COMPLETION_INTERVAL_S = 5.0
 # Each attempt may replay a job's last aggregates, and those of a lost model never succeed.
@@ -20,26 +24,68 @@ ARCHIVE_RETRY_INTERVAL_S = 300.0
 logger = logging.getLogger(__name__)
 
 
-async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round_id: int) -> int:
-    """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID."""
+async def prune_aggregates(replica: RoundReplica, archive: Archive, scope: PruneScope) -> int:
+    """Prune each job up to its latest checkpoint that `scope` permits. Return the ID from which all rounds are kept."""
     await replica.get_round_leadership().confirm_term()
     replica.require_verified_log()
     # The costs of the latest job's rounds may be in models that the prune deletes.
     with contextlib.suppress(OSError, PadsumError):
         await archive.job_index.save_file(min_entry_count=1)
-    if (prune := await plan_prune(replica, before_round_id)) is not None:
-        await _commit_prune(replica, archive, prune)
-    return replica.state.pruned_round_id
+    jobs = await _select_jobs(archive, scope)
+    await commit_prunes(replica, archive, plan_prunes(jobs, replica.state.pruned_indexes, scope))
+    return max((prune.checkpoint_round_id for prune in _find_prunes(jobs, replica.state.pruned_indexes)), default=0)
 
 
-async def plan_prune(replica: RoundReplica, before_round_id: int) -> AggregatesPruned | None:
-    """Return the furthest prune that keeps `before_round_id`, if there is one."""
-    state = replica.state
-    async for entry in iterate_entries_backwards(replica, state.pruned_index + 1, state.job.checkpoint.entry_index):
-        body = entry.body
-        if isinstance(body, RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
-            return AggregatesPruned(entry.index, body.round_id)
-    return None
+async def free_disk_space(replica: RoundReplica, archive: Archive, scope: PruneScope) -> None:
+    await replica.wait_until_running()
+    for prune in plan_prunes(await _select_jobs(archive, scope), replica.state.pruned_indexes, scope):
+        await replica.release_blobs_if_full(prune.checkpoint_index)
+
+
+async def _select_jobs(archive: Archive, scope: PruneScope) -> list[IndexedJob]:
+    jobs = await archive.job_index.read_jobs()
+    if scope.job_number is None:
+        return jobs
+    selected = await archive.job_index.find_job(scope.job_number)
+    if any(job.series_id == selected.series_id and job.info.number < scope.job_number for job in jobs):
+        raise PadsumError(
+            f"job {scope.job_number} is of a release up to 0.4.0, and can be pruned only with the jobs before it: "
+            "omit --job"
+        )
+    return [selected]
+
+
+def plan_prunes(
+    jobs: Iterable[IndexedJob], pruned_indexes: Mapping[str, int], scope: PruneScope
+) -> list[AggregatesPruned]:
+    """Return the furthest prune of each series. Only a job that has ended is pruned up to one of its changes."""
+    prunes, first_indexes = {}, dict(pruned_indexes)
+    for job in jobs:
+        first_index = first_indexes.setdefault(job.series_id, job.entries[0].entry_index)
+        last_index = job.entries[-1].entry_index if scope.before_index is None else scope.before_index
+        for row in job.entries.iterate_checkpoints(first_index + 1, last_index):
+            is_usable = row.kind == EntryKind.SAVED_CHECKPOINT or (
+                row.kind == EntryKind.CHANGED and row.round_id and job.has_ended
+            )
+            if is_usable and (prune := _build_prune(job, row)).checkpoint_round_id <= scope.before_round_id:
+                prunes[job.series_id] = prune
+                break
+    return list(prunes.values())
+
+
+def _build_prune(job: IndexedJob, checkpoint: EntryRow) -> AggregatesPruned:
+    round_id = checkpoint.round_id + (checkpoint.kind != EntryKind.SAVED_CHECKPOINT)
+    return AggregatesPruned(checkpoint.entry_index, round_id, job.series_id)
+
+
+def _find_prunes(jobs: Iterable[IndexedJob], checkpoint_indexes: Mapping[str, int]) -> list[AggregatesPruned]:
+    """Return the prunes up to `checkpoint_indexes`, which are by series."""
+    return [
+        _build_prune(job, row)
+        for job in jobs
+        if (index := checkpoint_indexes.get(job.series_id))
+        for row in job.entries.iterate_checkpoints(index, index)
+    ]
 
 
 async def complete_prunes(replica: RoundReplica, archive: Archive) -> None:
@@ -54,11 +100,11 @@ async def _archive_omitted_models(replica: RoundReplica, archive: Archive) -> No
     while True:
         leadership = await replica.wait_for_leadership()
         try:
-            for job in await archive.list_jobs() if replica.state.pruned_index else ():
-                if not job.archived_digest and job.version_index < replica.state.pruned_index:
+            for job in await archive.job_index.read_jobs() if replica.state.pruned_indexes else ():
+                if job.needs_archive(replica.state.pruned_indexes):
                     with contextlib.suppress(BlobUnavailableError):
                         model = await archive.rebuild_last_model(job)
-                        await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
+                        await leadership.commit(JobArchived(job.info.number, compute_digest(model)), [model])
         except PadsumError as error:
             logger.warning("cannot archive the last models of earlier jobs yet: %s", error)
         await asyncio.sleep(ARCHIVE_RETRY_INTERVAL_S)
@@ -68,41 +114,38 @@ async def _commit_released_prunes(replica: RoundReplica, archive: Archive) -> No
     """Commit a prune for which a replica's full disk has already been freed."""
     while True:
         await replica.wait_for_leadership()
-        if replica.state.pruned_index < (index := replica.released_index) <= replica.state.index:
+        if indexes := replica.get_uncommitted_prunes():
             try:
-                await _commit_prune(
-                    replica, archive, AggregatesPruned(index, await _find_next_round_id(replica, index))
-                )
+                await commit_prunes(replica, archive, _find_prunes(await archive.job_index.read_jobs(), indexes))
             except PadsumError as error:
-                logger.warning("cannot commit the prune before index=%d yet: %s", index, error)
+                logger.warning("cannot commit the prunes before indexes=%s yet: %s", list(indexes.values()), error)
         await asyncio.sleep(COMPLETION_INTERVAL_S)
 
 
-async def _find_next_round_id(replica: RoundReplica, first_index: int) -> int:
-    state = replica.state
-    async for entry in iterate_entries(replica, first_index, state.index):
-        if isinstance(entry.body, RoundSaved):
-            return entry.body.round_id
-    return state.job.version.round_id + 1
-
-
-async def _commit_prune(replica: RoundReplica, archive: Archive, prune: AggregatesPruned) -> None:
-    """First archive the last model of each job that ends before the checkpoint."""
+async def commit_prunes(replica: RoundReplica, archive: Archive, prunes: Sequence[AggregatesPruned]) -> None:
+    """First archive each last model that lies before the checkpoint of its series."""
     leadership = replica.get_round_leadership()
-    for job in await archive.list_jobs():
-        is_due = not job.archived_digest and job.version_index < prune.checkpoint_index
-        if is_due and (model := await _select_archived_model(archive, job)) is not None:
-            await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
-    # A concurrent request may have pruned further.
-    if prune.checkpoint_index > replica.state.pruned_index:
-        await leadership.commit(prune)
+    indexes = {prune.job_id: prune.checkpoint_index for prune in prunes}
+    for job in await archive.job_index.read_jobs():
+        if job.needs_archive(indexes) and (model := await _select_archived_model(archive, job)) is not None:
+            await leadership.commit(JobArchived(job.info.number, compute_digest(model)), [model])
+
+    async def commit_prune(prune: AggregatesPruned) -> None:
+        # The log refuses it if a concurrent request has pruned further.
+        with contextlib.suppress(LogError):
+            await leadership.commit(prune)
+
+    with unwrap_task_errors():
+        async with asyncio.TaskGroup() as tasks:
+            for prune in prunes:
+                tasks.create_task(commit_prune(prune))
 
 
-async def _select_archived_model(archive: Archive, job: JobInfo) -> bytes | None:
+async def _select_archived_model(archive: Archive, job: IndexedJob) -> bytes | None:
     """If the last model is unavailable, return the last one that this prune would delete."""
     try:
         return await archive.rebuild_last_model(job)
     except BlobUnavailableError as error:
-        logger.warning("cannot archive the last model of job %d: %s", job.number, error)
+        logger.warning("cannot archive the last model of job %d: %s", job.info.number, error)
         model = await archive.find_recoverable_model(job)
         return None if model is None else model.serialize()

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.legacy.log_state import LAST_SEGMENT_FORMAT_VERSION, upgrade_log_state
+from padsum.legacy.log_state import LAST_SEGMENT_FORMAT_VERSION, UNNAMED_JOB_ID, upgrade_log_state
 from padsum.protocol import log
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.log import Entry, LogState
@@ -41,14 +41,22 @@ class RoundLogFormat:
     def is_permanent(self, entry: Entry) -> bool:
         return isinstance(entry.body, log.JobArchived)
 
+    def get_series_id(self, entry: Entry) -> str:
+        return entry.body.job_id if isinstance(entry.body, log.RoundSaved | log.JobChanged) else UNNAMED_JOB_ID
+
+    def get_checkpoint_index(self, state: LogState, series_id: str) -> int:
+        return state.get_job(series_id).checkpoint.entry_index
+
     def get_result_digest(self, entry: Entry) -> bytes | None:
         return entry.body.model_digest if isinstance(entry.body, log.RoundSaved | log.JobChanged) else None
 
     def is_checkpoint(self, entry: Entry) -> bool:
-        return self.get_result_digest(entry) in log.get_blob_digests(entry.body)
+        body = entry.body
+        return isinstance(body, log.JobChanged) or (isinstance(body, log.RoundSaved) and body.has_checkpoint)
 
-    def is_new_series(self, entry: Entry) -> bool:
-        return isinstance(entry.body, log.JobChanged) and entry.body.is_new_job
+    def follows_final_result(self, entry: Entry) -> bool:
+        """The jobs of releases up to 0.4.0 are one series. An absent coordinator may have a discarded job's model."""
+        return isinstance(body := entry.body, log.JobChanged) and (body.is_new_job or not body.model_digest)
 
     def get_active_entries(self, state: LogState) -> Sequence[Entry]:
         return state.closed_entries

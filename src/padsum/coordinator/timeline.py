@@ -5,7 +5,7 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
-from padsum.protocol.log import RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, JobScheduled, RoundAbandoned, RoundSaved
 
 MAX_BUCKET_COUNT = 128
 
@@ -35,20 +35,30 @@ class Timeline(msgspec.Struct):
     delta: float | None = None
     # The last round before the job's latest pause, resumption or update.
     changed_round_id: int = 0
+    job_round_count: int = 0
 
     def copy(self) -> "Timeline":
         """Only the last bucket ever changes in place, so the others are shared."""
         last = [replace(bucket, inclusion_counts=dict(bucket.inclusion_counts)) for bucket in self.buckets[-1:]]
         return replace(self, buckets=self.buckets[:-1] + last)
 
-    def set_spent_cost(self, spent_cost: float) -> None:
-        """Supply the cost that the last saved round's entry lacks."""
-        self.spent_cost = spent_cost
+    def set_progress(self, job_round_count: int, spent_cost: float) -> None:
+        """Supply the figures that the last entry lacks."""
+        self.job_round_count, self.spent_cost = job_round_count, spent_cost
         if self.buckets:
             self.buckets[-1].spent_cost = spent_cost
 
-    def add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float, job_round_count: int) -> None:
-        """`spent_cost` must already include the round."""
+    def add_entry(self, entry: Entry, spent_cost: float | None) -> None:
+        """`entry` is one of this job, and `spent_cost` is the cost after it if it is a saved round."""
+        if isinstance(body := entry.body, RoundSaved):
+            round_count = self.job_round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count
+            self.job_round_count, self.spent_cost = round_count, spent_cost
+        if isinstance(body, RoundSaved | RoundAbandoned):
+            self._add_round(body, entry.wall_time)
+        elif isinstance(body, JobChanged | JobScheduled) and self.buckets:
+            self.changed_round_id = self.buckets[-1].last_round_id
+
+    def _add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float) -> None:
         buckets = self.buckets
         if not buckets or buckets[-1].saved_count + buckets[-1].abandoned_count == self.rounds_per_bucket:
             if len(buckets) == MAX_BUCKET_COUNT:
@@ -57,7 +67,7 @@ class Timeline(msgspec.Struct):
             buckets.append(Bucket(first_round_id=body.round_id))
         bucket = buckets[-1]
         bucket.last_round_id, bucket.end_wall_time = body.round_id, wall_time
-        bucket.spent_cost, bucket.job_round_count = self.spent_cost, job_round_count
+        bucket.spent_cost, bucket.job_round_count = self.spent_cost, self.job_round_count
         if isinstance(body, RoundAbandoned):
             bucket.abandoned_count += 1
             bucket.last_abandon_reason = body.reason

@@ -1,6 +1,5 @@
 """Copies the log and its blobs from the running coordinators, and applies the retention setting."""
 
-import asyncio
 import math
 import time
 import warnings
@@ -32,13 +31,13 @@ from padsum.operations.backup_files import (
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient, find_leader_status
 from padsum.operations.maintenance import prune_aggregates
-from padsum.protocol.log import Entry, JobArchived, JobChanged, LogRecovered, RosterChanged, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, JobScheduled, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.messages import FetchBlob
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
-from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_pruned_index, fetch_records
+from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_pruned_indexes, fetch_records
 from padsum.replication.unconfirmed import BlobFinder
 from padsum.storage import is_unused_directory, lock_directory
 from padsum.transport.pem import read_certificate
@@ -79,9 +78,9 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 await _extend_backup(client, store, position)
                 # A prune may have deleted blobs during the copy. The backup is consistent once it holds that prune.
                 while store.damaged_blobs and (position := await client.get_log_position()).index > store.state.index:
-                    pruned_index = store.pruned_index
+                    pruned_indexes = store.pruned_indexes
                     await _extend_backup(client, store, position)
-                    if store.pruned_index == pruned_index:
+                    if store.pruned_indexes == pruned_indexes:
                         break
                 lost_entries = list_lost_blobs(store)
                 if damage := describe_damage(store, output_directory, len(lost_entries)):
@@ -117,7 +116,9 @@ def require_complete_backup(manifest: BackupManifest) -> None:
         )
 
 
-async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int | None:
+async def apply_retention(
+    config: OperatorConfig, backup_directory: Path, retention_days: float, job_number: int | None = None
+) -> int | None:
     """Prune the rounds older than `retention_days` that the backup holds. Call it right after `create_backup`.
 
     Return the ID of the oldest round that the coordinators keep, or 0 if they keep all. Return None instead of
@@ -125,45 +126,44 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
     """
     backup = BackupLog(backup_directory, config)
     require_complete_backup(backup.state)
-    state = (await asyncio.to_thread(backup.segments.read_state, backup.state.index)).state
-    entries = iterate_entries(backup, max(state.pruned_index, 1), state.index)
-    round_id = await find_first_kept_round(entries, time.time(), retention_days * SECONDS_PER_DAY)
+    entries = iterate_entries(backup, 1, backup.state.index)
+    kept_index = await find_first_kept_index(entries, time.time(), retention_days * SECONDS_PER_DAY)
     async with OperatorClient(config, needs_leader=False) as client:
         await _require_same_log(client, backup_directory, backup.state)
         leader = find_leader_status(await client.get_replica_statuses())
         if leader is not None and leader.unverified_reason:
             warnings.warn(f"nothing was pruned, because the leader is {leader.unverified_reason}", stacklevel=1)
             return None
-        return await prune_aggregates(client, round_id)
+        return await prune_aggregates(client, backup.state.round_id + 1, job_number, kept_index)
 
 
-async def find_first_kept_round(entries: AsyncIterable[Entry], now: float, retention_s: float) -> int:
-    """Return the first saved round that is not known to be older than `retention_s`, or else the last one, or 0.
+async def find_first_kept_index(entries: AsyncIterable[Entry], now: float, retention_s: float) -> int:
+    """Return the entry of the first saved round that is not known to be older than `retention_s`, or else of the last.
 
     The times come from the leaders' clocks, so they need not rise. Whatever follows a recent entry is recent too, and
     an entry that is dated before an earlier one proves nothing. Neither does one that is dated over a day ahead of
     `now`, which would otherwise prevent all pruning until that date.
     """
-    first_kept_id = last_round_id = 0
+    first_kept_index = last_round_index = 0
     latest_time = -math.inf
     async for entry in entries:
         if isinstance(entry.body, RoundSaved):
-            last_round_id = entry.body.round_id
-            first_kept_id = first_kept_id or last_round_id
+            last_round_index = entry.index
+            first_kept_index = first_kept_index or last_round_index
         if latest_time <= entry.wall_time <= now + SECONDS_PER_DAY:
             latest_time = entry.wall_time
             if latest_time < now - retention_s:
-                first_kept_id = 0
-            elif first_kept_id:
+                first_kept_index = 0
+            elif first_kept_index:
                 break
-    return first_kept_id or last_round_id
+    return first_kept_index or last_round_index
 
 
 async def _drop_replaced_end(client: OperatorClient, directory: Path, manifest: BackupManifest) -> BackupManifest:
     """Give up last entries that another log has replaced, such as a restored leader's, unless they hold work."""
     if not await _is_in_log(client, manifest):
         async for entry in iterate_entries_backwards(BackupLog(directory), 1, manifest.index):
-            if isinstance(entry.body, RoundSaved | JobChanged | RosterChanged | LogRecovered):
+            if isinstance(entry.body, RoundSaved | JobChanged | JobScheduled | RosterChanged | LogRecovered):
                 manifest = replace(manifest, index=entry.index, entry_hash=entry.entry_hash)
                 break
         await _require_same_log(client, directory, manifest)
@@ -218,15 +218,15 @@ async def _copy_final_blobs(client: OperatorClient, store: RoundStore) -> set[by
 async def _count_incomplete_entries(store: RoundStore) -> Counter[type]:
     """Verify the blobs that the coordinators have pruned, which `find_damage` omits and nothing can repair."""
     counts = Counter[type]()
-    async for entry in store.iterate_entries(1, store.pruned_index):
-        if isinstance(entry.body, RoundSaved | JobChanged):
+    async for entry in store.iterate_entries(1, max(store.pruned_indexes.values(), default=0)):
+        if isinstance(entry.body, RoundSaved | JobChanged) and store.is_pruned(entry):
             counts[type(entry.body)] += not await store.verify_blobs(entry)
     return counts
 
 
 async def _copy_entries(store: RoundStore, source: Source, position: LogPosition, find_blob: BlobFinder) -> None:
     """Raise unless `source` holds `position`. It may have a longer log that was given up."""
-    await fetch_pruned_index(source, position)
+    await fetch_pruned_indexes(source, position)
     await copy_log(store, source, position.index, position.entry_hash, find_blob)
     await find_damage(store)
     if store.damaged_segments:

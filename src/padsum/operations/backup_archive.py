@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.requests import JobInfo, StoredAggregate, StoredModel
+from padsum.coordinator.job_index import IndexedJob, JobIndex
+from padsum.coordinator.requests import StoredAggregate, StoredModel
 from padsum.errors import PadsumError
 from padsum.operations.backup_files import BackupError, BackupLog
 from padsum.protocol.log import Entry
@@ -26,20 +27,26 @@ class _SparseLog:
         return await self._backup.read_blob(digest)
 
 
-class BackupArchive(Archive):
+class _BackupIndex(JobIndex):
     def __init__(self, backup: BackupLog) -> None:
         super().__init__(backup, backup.directory)
         self._backup = backup
 
-    async def list_jobs(self) -> list[JobInfo]:
+    async def read_jobs(self) -> list[IndexedJob]:
         """Describe the manifest's last entry or raise, because this list decides which model is a job's last."""
         try:
             await self._backup.check_last_entry()
         except BackupError:
-            if jobs := self.job_index.get_cached_jobs(self._backup.state.entry_hash):
-                return list(jobs)
+            if jobs := self.get_cached_jobs(self._backup.state.entry_hash):
+                return jobs
             raise
-        return await super().list_jobs()
+        return await super().read_jobs()
+
+
+class BackupArchive(Archive):
+    def __init__(self, backup: BackupLog) -> None:
+        super().__init__(backup, backup.directory)
+        self._backup, self.job_index = backup, _BackupIndex(backup)
 
     async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> StoredModel:
         if round_id is None:

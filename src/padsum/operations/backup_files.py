@@ -5,13 +5,15 @@ Entries after that one are left by a run that failed. Every reader ignores them.
 
 import asyncio
 from bisect import bisect_left
+from collections.abc import Collection
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
 from padsum.config.nodes import NodeConfig
-from padsum.coordinator.job_index import JobIndex
+from padsum.coordinator.job_index import IndexedJob, JobIndex
+from padsum.coordinator.log_reader import iterate_indexes
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError, check_format_version
 from padsum.protocol.log import Entry, LogState
@@ -53,9 +55,9 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     possible_holder_ids: tuple[int, ...] = ()
 
     @property
-    def pruned_index(self) -> int:
+    def pruned_indexes(self) -> dict[str, int]:
         """A backup deletes nothing."""
-        return 0
+        return {}
 
     def replace_end(self, state: LogState) -> Self:
         """Return the manifest of a log that ends with `state`."""
@@ -63,7 +65,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
             self,
             index=state.index,
             entry_hash=state.head_hash,
-            round_id=state.job.version.round_id,
+            round_id=state.version.round_id,
             saved_round_count=state.saved_round_count,
         )
 
@@ -152,24 +154,34 @@ async def find_missing_final_blobs(backup: BackupLog, store: RoundStore) -> dict
 
     Replicas do not delete those, so a coordinator may still export that model. `backup` has the log of `store`.
     """
-    missing_blobs = {}
-    for job in await JobIndex(backup, backup.directory).list_jobs() if store.pruned_index else ():
-        if not job.archived_digest and job.version_index < store.pruned_index:
-            async for entry in store.iterate_entries(job.checkpoint_index, job.version_index + 1):
-                for digest in () if store.log_format.is_transient(entry) else store.log_format.get_blob_digests(entry):
+    missing_blobs, pruned_indexes = {}, store.pruned_indexes
+    for job in await JobIndex(backup, backup.directory).read_jobs() if pruned_indexes else ():
+        if job.needs_archive(pruned_indexes):
+            indexes = job.entries.list_version_indexes(job.info.checkpoint_index, job.info.version_index)
+            async for entry in iterate_indexes(backup, indexes):
+                for digest in store.log_format.get_blob_digests(entry):
                     if await store.verify_blob(entry, digest) is None:
                         missing_blobs[digest] = entry
     return missing_blobs
 
 
+async def list_damaged_jobs(backup: BackupLog, entries: Collection[Entry]) -> list[IndexedJob]:
+    """Return the jobs whose last model needs a blob of one of `entries`. `backup` has their log."""
+    jobs = await JobIndex(backup, backup.directory).read_jobs() if entries else ()
+    return [job for job in jobs if any(map(job.needs_entry, entries))]
+
+
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
     """Return the damaged archived models, and the damaged blobs before both a forced recovery and a checkpoint."""
-    state = store.state
+    state, log_format = store.state, store.log_format
+
+    def is_superseded(entry: Entry) -> bool:
+        return entry.index < (log_format.get_checkpoint_index(state, log_format.get_series_id(entry)) or state.index)
+
     return {
         digest: entry
         for digest, entry in store.damaged_blobs.items()
-        if store.log_format.is_permanent(entry)
-        or (entry.term < state.forced_recovery_term and entry.index < state.job.checkpoint.entry_index)
+        if log_format.is_permanent(entry) or (entry.term < state.forced_recovery_term and is_superseded(entry))
     }
 
 

@@ -305,8 +305,10 @@ class OperatorClient:
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self._query_log(requests.ListJobs(), list[requests.JobInfo])
 
-    async def get_rounds(self, count: int, before_index: int | None = None) -> list[requests.RoundInfo]:
-        return await self._query_log(requests.GetRounds(count, before_index), list[requests.RoundInfo])
+    async def get_rounds(
+        self, count: int, before_index: int | None = None, job_number: int | None = None
+    ) -> list[requests.RoundInfo]:
+        return await self._query_log(requests.GetRounds(count, before_index, job_number), list[requests.RoundInfo])
 
     async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> requests.StoredModel:
         return await self._query_log(requests.GetModel(round_id, job_number), requests.StoredModel)

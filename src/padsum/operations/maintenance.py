@@ -31,20 +31,23 @@ REJOIN_TIMEOUT_S = 120.0
 POLL_INTERVAL_S = 0.2
 
 
-async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
-    """Return the ID of the oldest round whose aggregate stays, or 0 if nothing has ever been pruned."""
+async def prune_aggregates(
+    client: OperatorClient, before_round_id: int, job_number: int | None = None, before_index: int | None = None
+) -> int:
+    """Return the round ID from which all aggregates of the job, or of all jobs, stay, or 0 if none has been pruned."""
+    scope = before_round_id, job_number, before_index
     statuses = await client.get_replica_statuses()
     if describe_problem(statuses) and any(status.own_replica.state == "disk full" for status in statuses.values()):
         # The reserve usually suffices for the commit, and then nothing is deleted ahead of it.
         if find_leader_status(statuses) is not None:
             with contextlib.suppress(RemoteError, NoLeaderError):
-                return await client.call_leader(PruneAggregates(before_round_id), int)
-        await client.call_all(FreeDiskSpace(before_round_id), type(None), timeout_s=REQUEST_TIMEOUT_S)
+                return await client.call_leader(PruneAggregates(*scope), int)
+        await client.call_all(FreeDiskSpace(*scope), type(None), timeout_s=REQUEST_TIMEOUT_S)
         # The deletion runs in the background, and nothing can be committed until it has freed enough.
         deadline = get_monotonic_time() + REJOIN_TIMEOUT_S
         while True:
             try:
-                return await client.call_leader(PruneAggregates(before_round_id), int)
+                return await client.call_leader(PruneAggregates(*scope), int)
             except (RemoteError, NoLeaderError) as error:
                 if get_monotonic_time() > deadline:
                     raise ReplicationError(
@@ -52,7 +55,7 @@ async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
                         f"leader then completes this prune as soon as it can commit, so add disk space; {error}"
                     ) from None
             await asyncio.sleep(POLL_INTERVAL_S)
-    return await client.call_leader(PruneAggregates(before_round_id), int)
+    return await client.call_leader(PruneAggregates(*scope), int)
 
 
 async def _wait_until(

@@ -8,11 +8,12 @@ from pathlib import Path
 
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import find_recoverable_model
+from padsum.coordinator.job_index import IndexedJob
+from padsum.coordinator.log_reader import iterate_indexes
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
-from padsum.formatting import format_wall_time
-from padsum.learning.model import GlobalModel, load_model
+from padsum.formatting import format_ids, format_wall_time
+from padsum.learning.model import GlobalModel
 from padsum.operations.backup_files import (
     BackupError,
     BackupLog,
@@ -20,6 +21,7 @@ from padsum.operations.backup_files import (
     describe_damage,
     find_damage,
     find_missing_final_blobs,
+    list_damaged_jobs,
 )
 from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundSaved
 from padsum.replication.blobs import has_digest
@@ -118,32 +120,33 @@ async def _read_or_rebuild_blob(backup: BackupLog, entry: Entry, digest: bytes) 
     try:
         return await backup.read_blob(digest)
     except BackupError:
-        body, data = entry.body, b""
+        archive, body, data = Archive(backup, backup.directory), entry.body, b""
         with contextlib.suppress(PadsumError):
             if isinstance(body, JobArchived):
-                data = (await Archive(backup, backup.directory).get_model(job_number=body.job_number)).model
+                data = (await archive.get_model(job_number=body.job_number)).model
             elif isinstance(body, RoundSaved | JobChanged) and digest == body.model_digest:
-                model = await find_recoverable_model(backup, load_model, entry.index)
+                jobs = await archive.job_index.read_jobs()
+                job = next(job for job in jobs if job.entries.list_version_indexes(entry.index, entry.index))
+                model = await archive.find_recoverable_model(job, entry.index)
                 data = b"" if model is None else model.serialize()
         if not has_digest(data, digest):
             raise
         return data
 
 
-async def _has_remaining_model(store: RoundStore) -> bool:
-    """Return whether an intact checkpoint of the last job has been restored."""
-    log_format, has_model = store.log_format, False
-    async for entry in store.iterate_entries(store.pruned_index, store.state.index + 1):
-        if log_format.is_checkpoint(entry):
-            is_intact = log_format.get_result_digest(entry) not in store.damaged_blobs
-            has_model = is_intact or (has_model and not log_format.is_new_series(entry))
-    return has_model
+async def _describe_damaged_job(backup: BackupLog, store: RoundStore, job: IndexedJob) -> str:
+    checkpoints = job.entries.iterate_checkpoints(store.get_pruned_index(job.series_id), store.state.index)
+    async for entry in iterate_indexes(backup, (row.entry_index for row in checkpoints)):
+        if store.log_format.get_result_digest(entry) not in store.damaged_blobs:
+            return f"`padsum recover` returns to the last model that remains of job {job.info.number}"
+    advice = await _describe_pruned_model(backup, job)
+    return f"no model of job {job.info.number} remains, and `padsum recover` needs --discard-job{advice}"
 
 
-async def _describe_pruned_model(backup: BackupLog) -> str:
+async def _describe_pruned_model(backup: BackupLog, job: IndexedJob) -> str:
     """Replicas hold nothing from before a prune. A recovery ends the job anyway, so a new job loses no more."""
     with contextlib.suppress(PadsumError):
-        model = await find_recoverable_model(backup, load_model)
+        model = await Archive(backup, backup.directory).find_recoverable_model(job)
         if isinstance(model, GlobalModel) and (round_id := model.progress.last_round_id):
             return (
                 f". The backup keeps an earlier model, from before the last prune: `padsum export {backup.directory} "
@@ -153,26 +156,20 @@ async def _describe_pruned_model(backup: BackupLog) -> str:
 
 
 async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
-    """A refusal would cost the whole backup, so only damage to the log or to its last model causes one."""
+    """A refusal would cost the whole backup, so only damage to the log or to a job's last model causes one."""
     if store.damaged_segments:
         raise BackupError(damage)
-    checkpoint = store.state.job.checkpoint
-    results = [entry for entry in store.damaged_blobs.values() if not store.log_format.is_permanent(entry)]
-    if all(entry.index < checkpoint.entry_index for entry in results):
+    if not (jobs := await list_damaged_jobs(backup, store.damaged_blobs.values())):
         advice = (
-            "The last model needs none of them. Unless they are archived models, `padsum backup` fails until they are "
+            "The last models need none of them. Unless they are archived models, `padsum backup` fails until they are "
             "copied from elsewhere or pruned"
         )
     else:
-        advice = "Unless a coordinator has them, " + (
-            "`padsum recover` returns to the last model that remains"
-            if await _has_remaining_model(store)
-            else "no model of the last job remains, and `padsum recover` needs --discard-job"
-            + await _describe_pruned_model(backup)
-        )
+        outcomes = [await _describe_damaged_job(backup, store, job) for job in jobs]
+        advice = f"Unless a coordinator has them, {'; '.join(outcomes)}"
         if not allows_incomplete_model:
             raise BackupError(
-                f"{damage}, and its last model needs some. Restore another backup, or pass --allow-incomplete-model. "
-                + advice
+                f"{damage}, and the last model of {format_ids('job', [job.info.number for job in jobs])} needs some. "
+                f"Restore another backup, or pass --allow-incomplete-model. {advice}"
             )
     warnings.warn(f"{damage}. {advice}", stacklevel=1)

@@ -118,7 +118,9 @@ async def _iterate_applied_rounds(
     round_ids = range(job.first_round_id or 0, (last_round_id or -1) + 1)
     later: RoundInfo | None = None
     last_kept_index, before_index = job.version_index, job.version_index + 1
-    while job.round_count and round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
+    while (
+        job.round_count and round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index, job.number))
+    ):
         for item in rounds:
             if item.restored_index and item.entry_index <= last_kept_index:
                 last_kept_index = item.restored_index

@@ -101,7 +101,9 @@ class SiteResults:
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
 
-    async def get_rounds(self, count: int, before_index: int | None = None) -> list[RoundInfo]:
+    async def get_rounds(
+        self, count: int, before_index: int | None = None, job_number: int | None = None
+    ) -> list[RoundInfo]:
         raise ConfigError(_NO_ROUNDS_MESSAGE)
 
     async def get_aggregate(self, round_id: int) -> StoredAggregate:

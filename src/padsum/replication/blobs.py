@@ -3,17 +3,27 @@
 import hashlib
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.storage import list_directory, read_if_exists
 
 # A commit has fewer blobs than this, so it never waits for a sync of the whole file system.
 MIN_BULK_FILE_COUNT = 8
+# A staged blob whose entry has not followed by then is deleted. No round lasts longer.
+STAGING_LIFETIME_S = 600.0
 
 
 def has_digest(data: bytes, digest: bytes) -> bool:
     return hashlib.sha256(data).digest() == digest
+
+
+class StagedBlob(NamedTuple):
+    """A verified and durable file."""
+
+    path: Path
+    size_bytes: int
+    staged_at: float
 
 
 class BlobFiles:
@@ -23,6 +33,7 @@ class BlobFiles:
         self, directory: Path, is_transient: Callable[[Any], bool] = lambda _: False, disk: Disk = LOCAL_DISK
     ) -> None:
         self._kept_directory, self._transient_directory = directory / "blobs", directory / "masked-sums"
+        self.staging_directory = directory / "staged"
         self._is_transient, self._disk = is_transient, disk
 
     def get_path(self, digest: bytes, *, is_transient: bool = False) -> Path:
@@ -39,6 +50,14 @@ class BlobFiles:
         else:
             for path, data in files.items():
                 self._disk.write_durably(path, data)
+
+    def install_blobs(self, items: Sequence[tuple[object, bytes, StagedBlob]]) -> None:
+        """Durably move each (entry, digest, staged blob) to its final path."""
+        for entry, digest, staged in items:
+            path = self.get_path(digest, is_transient=self._is_transient(entry))
+            self._disk.create_directory(path.parent)
+            self._disk.replace_file(staged.path, path)
+            self._disk.sync_directory(path.parent)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the blob is missing or corrupt. Raise FileReadError if that is unknown."""

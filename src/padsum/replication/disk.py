@@ -25,6 +25,7 @@ class Disk:
     write_durably: Callable[[Path, bytes], None] = storage.write_durably
     write_verifiable_files: Callable[[Mapping[Path, bytes]], None] = storage.write_verifiable_files
     append_durably: Callable[[Path, int, bytes], None] = storage.append_durably
+    replace_file: Callable[[Path, Path], None] = os.replace
     create_directory: Callable[[Path], None] = storage.create_directory
     sync_directory: Callable[[Path], None] = storage.sync_directory
     sync_file: Callable[[Path], None] = _sync_file

@@ -31,6 +31,7 @@ from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
 from padsum.replication.reading import HedgedReader
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, StateT
+from padsum.replication.staging import BlobStager
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
 from padsum.replication.unconfirmed import find_incomplete_index
@@ -67,6 +68,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._reader = HedgedReader(self._store, self._peers)
+        self._stager = BlobStager(self._store, self._peers, self._advance_machine)
         self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
@@ -179,7 +181,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
                 self._membership.set_generation(generation, is_bootstrap)
             case effects.ProposeFirstEntry() | effects.ProposeVoters() if (role := self._machine.leader) is not None:
                 self._leadership = self._leadership or Leadership(
-                    self._machine, role, self._store, self._advance_machine
+                    self._machine, role, self._store, self._stager, self._advance_machine
                 )
                 self._leadership.propose_entry(partial(self._create_control_entry, effect, role.term), ())
             case effects.WithdrawEntries(reason) if self._leadership is not None:
@@ -189,6 +191,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
                 if self._leadership is not None:
                     self._leadership.handle_end(reason)
                 self._leadership = None
+                self._stager.cancel_stagings(get_monotonic_time())
             case _ if isinstance(effect, effects.Operation):
                 task = self._tasks_by_slot[effect.slot] = asyncio.create_task(self._run_operation(effect))
                 task.add_done_callback(partial(self._end_operation, effect))
@@ -197,6 +200,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         store, timeout_s = self._store, self._peers.failure_timeout_s
         match operation:
             case effects.WriteLog():
+                await self._stager.take_staged_digests(self._config.coordinator_id, operation.records)
                 try:
                     await self._write_log(operation)
                 finally:
@@ -205,6 +209,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             case effects.SavePromise(generation):
                 await self._save_promise(generation)
             case effects.SendAppend(replica_id, request):
+                request = await self._stager.omit_staged_blobs(replica_id, request)
                 heartbeat = await self._peers.by_id[replica_id].call(request, Heartbeat)
                 self._peers.receive_heartbeat(replica_id, heartbeat)
                 if heartbeat.report.local.last_ballot < request.ballot:
@@ -374,4 +379,4 @@ class Driver(ABC, Generic[EntryT, StateT]):
             faults=tuple(self._faults.faults.values()),
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
-        return Heartbeat(report, next(self._heartbeat_sequence), store.pruned_index, status)
+        return Heartbeat(report, next(self._heartbeat_sequence), store.uncommitted_prunes, status)

@@ -15,7 +15,9 @@ from padsum.replication.machine.handover import select_successor
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.records import EntryT, StateT
+from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager
 from padsum.replication.store import ReplicaStore
+from padsum.tasks import Notifier
 
 Result = TypeVar("Result")
 
@@ -24,10 +26,17 @@ class Leadership(Generic[EntryT, StateT]):
     """All methods may be called concurrently. Once the term has ended, they raise LeadershipLostError."""
 
     def __init__(
-        self, machine: ReplicaMachine, role: LeaderRole, store: ReplicaStore[EntryT, StateT], poll: Callable[[], None]
+        self,
+        machine: ReplicaMachine,
+        role: LeaderRole,
+        store: ReplicaStore[EntryT, StateT],
+        stager: BlobStager,
+        poll: Callable[[], None],
     ) -> None:
         self.term = role.term
         self._machine, self._role, self._store, self._poll = machine, role, store, poll
+        self._stager = stager
+        self._staging_changed = Notifier()
         self._lost = asyncio.Event()
         self._loss_reason = ""
         self._commits: deque[tuple[StateT, EntryT, asyncio.Future[EntryT]]] = deque()
@@ -83,6 +92,21 @@ class Leadership(Generic[EntryT, StateT]):
     def find_storage_problem(self, has_blobs: bool) -> str | None:
         return self._role.find_storage_problem(self._machine.view, has_blobs)
 
+    async def stage_blobs(self, create_entry: Callable[[StateT], EntryT], blobs: tuple[bytes, ...]) -> None:
+        """If `blobs` are large, store them at a majority ahead of `propose_entry`, which also reports any failure."""
+        if sum(map(len, blobs)) < MIN_STAGED_BYTES or self.is_lost or self.find_storage_problem(has_blobs=True):
+            return
+        view = self._machine.view
+        members = [item for item in view.reports if item.generation == view.own.generation and item.local.has_space]
+        draft = create_entry(self._store.head_state)
+        staging = self._stager.start_staging(draft, blobs, [item.replica_id for item in members])
+        try:
+            await self._staging_changed.wait_until(
+                lambda: staging.has_ended(view.majority) or self.is_lost or self.find_storage_problem(has_blobs=True)
+            )
+        finally:
+            staging.is_awaited = False
+
     def propose_entry(self, create_entry: Callable[[StateT], EntryT], blobs: Iterable[bytes]) -> asyncio.Future[EntryT]:
         """Append an entry after all earlier proposals. `blobs` have the order of its digests.
 
@@ -121,6 +145,7 @@ class Leadership(Generic[EntryT, StateT]):
 
     def complete_requests(self) -> None:
         """For the driver, after each poll."""
+        self._staging_changed.notify()
         while self._commits and self._commits[0][0].index <= self._role.head.index:
             self._state, entry, future = self._commits.popleft()
             _complete_future(future, entry)

@@ -277,17 +277,28 @@ class Heartbeat(Request, frozen=True):
 
     report: Report
     sequence: int
-    pruned_index: int
+    # By series: the sender's prunes ahead of its committed state.
+    released_indexes: dict[str, int]
     status: ReplicaStatus
 
 
 class Append(Request, Generic[EntryT], frozen=True):
-    """Asks for an fsync of the leader's log up to `parent`, then of `blobs` and `records`. It ends in `ballot`."""
+    """Asks for an fsync of the leader's log up to `parent`, then of `blobs` and `records`. It ends in `ballot`.
+
+    A blob that the receiver has staged is empty.
+    """
 
     ballot: Ballot
     parent: LogPosition
     records: tuple[LogRecord[EntryT], ...] = ()
     blobs: tuple[bytes, ...] = ()
+
+
+class StageBlobs(Request, Generic[EntryT], frozen=True):
+    """Asks for the verification and an fsync of the blobs of a later entry with the body of `draft`."""
+
+    draft: EntryT
+    blobs: tuple[bytes, ...]
 
 
 class FetchRecords(Request, frozen=True):
@@ -297,6 +308,7 @@ class FetchRecords(Request, frozen=True):
     count: Annotated[int, Meta(ge=1, le=MAX_FETCHED_RECORD_COUNT)]
     with_blobs: bool = True
     target: LogPosition = LogPosition()
+    with_pruned_indexes: bool = False
 
 
 class RecordBatch(Struct, Generic[EntryT], frozen=True):
@@ -305,8 +317,9 @@ class RecordBatch(Struct, Generic[EntryT], frozen=True):
     records: list[LogRecord[EntryT]]
     blobs: dict[bytes, bytes]
     missing_digests: list[bytes]
-    # That of the sender's committed state.
-    pruned_index: int = 0
+    # Those of the sender's committed state: the highest, and all if they are requested.
+    last_pruned_index: int = 0
+    pruned_indexes: dict[str, int] = {}
 
 
 class FetchBlob(Request, frozen=True):

@@ -45,12 +45,14 @@ logger = logging.getLogger(__name__)
 
 
 class Peer:
-    """Heartbeats and each direction of a link probe have their own connections, so they never queue behind a blob."""
+    """Heartbeats, staged blobs and each direction of a link probe have their own connections, and queues."""
 
-    def __init__(self, replica_id: int, control: RpcClient, transfer: RpcClient, *probes: RpcClient) -> None:
+    def __init__(
+        self, replica_id: int, control: RpcClient, transfer: RpcClient, staging: RpcClient, *probes: RpcClient
+    ) -> None:
         self.replica_id = replica_id
         self.control = control
-        self.transfer = transfer
+        self.transfer, self.staging = transfer, staging
         self.probes = probes
         self.heard_at = get_monotonic_time()
         self.is_suspected = False
@@ -76,12 +78,13 @@ class Peer:
         """
         return self.refusal_count >= 2 and self.is_answering
 
-    async def call(self, request: object, reply_type: type[Reply]) -> Reply:
+    async def call(self, request: object, reply_type: type[Reply], *, is_staging: bool = False) -> Reply:
+        client = self.staging if is_staging else self.transfer
         try:
             async with asyncio.timeout(None) as timeout:
                 self._timeouts[timeout] = None
                 try:
-                    return await self.transfer.transfer(request, reply_type, TRANSFER_IDLE_TIMEOUT_S)
+                    return await client.transfer(request, reply_type, TRANSFER_IDLE_TIMEOUT_S)
                 finally:
                     self._timeouts.pop(timeout, None)
         except TimeoutError:
@@ -92,6 +95,7 @@ class Peer:
         while self._timeouts:
             self._timeouts.popitem()[0].reschedule(0)
         self.transfer.close()
+        self.staging.close()
 
 
 class _PromptSource:
@@ -131,7 +135,7 @@ class PeerSet:
         context = environment.create_client_context(config.credentials)
         for peer in config.peers:
             if (peer_id := peer.coordinator_id) != config.coordinator_id:
-                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(4))
+                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(5))
                 self.by_id[peer_id] = Peer(peer_id, *clients)
 
     def get_live_peers(self) -> list[Peer]:
@@ -268,6 +272,7 @@ class PeerSet:
             for peer in self.by_id.values():
                 peer.control.close()
                 peer.transfer.close()
+                peer.staging.close()
 
     def _get_listening_time(self) -> float:
         """Return the monotonic time, without a stall that `handle_tick` has not yet added to `heard_at`."""

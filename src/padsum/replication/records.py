@@ -18,14 +18,14 @@ class ChainedEntry(Protocol):
 
 
 class ChainedState(Protocol):
-    """The result of the entries up to `index`. The blobs of the entries before `pruned_index` are released."""
+    """The result of the entries up to `index`. A series has released its blobs before its index in `pruned_indexes`."""
 
     @property
     def index(self) -> int: ...
     @property
     def head_hash(self) -> bytes: ...
     @property
-    def pruned_index(self) -> int: ...
+    def pruned_indexes(self) -> Mapping[str, int]: ...
 
 
 EntryT = TypeVar("EntryT", bound=ChainedEntry)
@@ -54,7 +54,13 @@ class LogFormat(Protocol[EntryT, StateT]):
         """Return whether the blobs of `entry` are needed only while it is among `get_active_entries`."""
 
     def is_permanent(self, entry: EntryT) -> bool:
-        """Return whether the blobs of `entry` stay needed before `pruned_index` too."""
+        """Return whether the blobs of `entry` stay needed after a prune too."""
+
+    def get_series_id(self, entry: EntryT) -> str:
+        """Each series has its own results, checkpoints and prunes. No two share a blob."""
+
+    def get_checkpoint_index(self, state: StateT, series_id: str) -> int:
+        """Return the last checkpoint of a series that can get further entries, or else 0."""
 
     def get_result_digest(self, entry: EntryT) -> bytes | None:
         """Return the digest of the result that follows from `entry` and the last checkpoint, if it changes that."""
@@ -62,7 +68,7 @@ class LogFormat(Protocol[EntryT, StateT]):
     def is_checkpoint(self, entry: EntryT) -> bool:
         """Return whether the result of `entry` needs no blob of an earlier entry."""
 
-    def is_new_series(self, entry: EntryT) -> bool:
+    def follows_final_result(self, entry: EntryT) -> bool:
         """Return whether the result before this checkpoint is final. It stays until a permanent blob holds it."""
 
     def get_active_entries(self, state: StateT) -> Sequence[EntryT]: ...

@@ -26,6 +26,7 @@ from padsum.replication.messages import (
     ReplicaStatus,
     ReplicationStatus,
     RunTransaction,
+    StageBlobs,
 )
 from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR, TRANSFER_IDLE_TIMEOUT_S
 from padsum.replication.probing import ProbeTrigger
@@ -199,11 +200,13 @@ class Replica(Driver[EntryT, StateT]):
             return
         await self._polled.wait_until(lambda: self._is_running)
         handlers, handle_own = other_handlers or {}, partial(self._handle_peer_request, connection.peer.node_id)
-        append_type = bind_entry_type(Append, self._store.log_format.entry_type)
-        request_type = reduce(operator.or_, handlers, PeerRequest | append_type)
+        entry_types = [bind_entry_type(item, self._store.log_format.entry_type) for item in (Append, StageBlobs)]
+        request_type = reduce(operator.or_, [*handlers, *entry_types], PeerRequest)
         await serve_requests(connection, request_type, lambda request: handlers.get(type(request), handle_own)(request))
 
-    async def _handle_peer_request(self, peer_id: int, request: PeerRequest | Append[EntryT]) -> object:
+    async def _handle_peer_request(
+        self, peer_id: int, request: PeerRequest | Append[EntryT] | StageBlobs[EntryT]
+    ) -> object:
         match request:
             case Heartbeat():
                 self._peers.receive_heartbeat(peer_id, request)
@@ -211,6 +214,9 @@ class Replica(Driver[EntryT, StateT]):
                 self._machine.handle_append(peer_id, request)
                 self._advance_machine()
                 await self._polled.wait_until(lambda: self._machine.append is not request)
+            case StageBlobs(draft, blobs):
+                await self._store.stage_blobs(draft, blobs)
+                return None
             case ExchangeFiller():
                 return self._link_probe.answer_request(request)
             case RunTransaction():

@@ -138,6 +138,7 @@ async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval
     """Record the commits, monitor the free space, and delete the transient blobs that are no longer needed."""
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_save_commits(store))
+        tasks.create_task(_delete_staged_blobs(store))
         tasks.create_task(_watch_space(store, is_caught_up, interval_s))
 
 
@@ -150,6 +151,13 @@ async def _watch_space(store: AnyStore, is_caught_up: Callable[[], bool], interv
                 await store.delete_transient_blobs()
                 cleaned_index = index
         await asyncio.sleep(interval_s)
+
+
+async def _delete_staged_blobs(store: AnyStore) -> None:
+    while True:
+        with contextlib.suppress(ReplicationError):
+            await store.delete_staged_blobs()
+        await asyncio.sleep(MIN_PASS_INTERVAL_S)
 
 
 async def _save_commits(store: AnyStore) -> None:

@@ -18,7 +18,8 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
-from padsum.replication.blobs import BlobFiles, has_digest
+from padsum.legacy.log_state import UNNAMED_JOB_ID
+from padsum.replication.blobs import STAGING_LIFETIME_S, BlobFiles, StagedBlob, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
@@ -62,12 +63,15 @@ logger = logging.getLogger(__name__)
 class Progress(Versioned, frozen=True):
     """The highest generation that this replica has promised, and how far it has pruned the log of `checkpoint`.
 
-    The blobs before `checkpoint` are released, and those before `pruned_index` are deleted.
+    By series, the blobs before `released_indexes` are released, and those before `deleted_indexes` are deleted.
+    A series that the latter lacks starts after `scanned_index`. `checkpoint` is the highest released index.
     """
 
     promised_generation: int = 0
-    pruned_index: int = 0
     checkpoint: LogPosition = LogPosition()
+    released_indexes: dict[str, int] = msgspec.field(default_factory=dict)
+    deleted_indexes: dict[str, int] = msgspec.field(default_factory=dict)
+    scanned_index: int = 0
 
 
 class CommitMarker(Versioned, frozen=True):
@@ -101,7 +105,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.progress = Progress(FORMAT_VERSION)
         self._saved_commit = LogPosition()
         self._foreign_commits: list[LogPosition] = []
-        self._released_index = 0
+        self.released_indexes: dict[str, int] = {}
         # The blobs up to this checkpoint may use the reserve, because it lets this replica follow a peer's prune.
         self.awaited_checkpoint_index = 0
         self._refused_bytes, self._refused_at = 0, 0.0
@@ -126,6 +130,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.segment_end_hashes: dict[int, bytes] = {}
         self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
         self._observer = observer
+        self._staged_blobs: dict[bytes, StagedBlob] = {}
+        # Held while the files in the staging directory change. It leaves the other threads to the log.
+        self._staging_lock = asyncio.Lock()
+        self._staged_count, self._has_staged_files = 0, True
         # The uncommitted records and the latest committed ones, by index.
         self._records: dict[int, LogRecord[EntryT]] = {}
         # Writes have their own threads, so that neither a computation nor a hung read can delay a commit.
@@ -186,13 +194,26 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return self._has_free_bytes(max(RESERVED_BYTES, RESERVED_BLOB_COUNT * max(self.recent_blob_sizes)))
 
     @property
-    def pruned_index(self) -> int:
-        """The blobs of the entries before this index are released."""
-        return max(self.state.pruned_index, self._released_index)
+    def uncommitted_prunes(self) -> dict[str, int]:
+        """The part of `released_indexes` that is ahead of the committed state."""
+        committed = self.state.pruned_indexes
+        return {key: index for key, index in self.released_indexes.items() if index > committed.get(key, 0)}
 
-    def release_blobs(self, index: int) -> None:
+    @property
+    def pruned_indexes(self) -> dict[str, int]:
+        return {**self.state.pruned_indexes, **self.uncommitted_prunes}
+
+    def get_pruned_index(self, series_id: str) -> int:
+        """The blobs of the series' entries before this index are released."""
+        return max(self.state.pruned_indexes.get(series_id, 0), self.released_indexes.get(series_id, 0))
+
+    def is_pruned(self, entry: EntryT) -> bool:
+        series_id = self.log_format.get_series_id(entry)
+        return entry.index < self.get_pruned_index(series_id) and not self.log_format.is_permanent(entry)
+
+    def release_blobs(self, series_id: str, index: int) -> None:
         """Prune before the checkpoint `index` ahead of the log, which cannot grow while the disk is full."""
-        self._released_index = max(self._released_index, index)
+        self.released_indexes = self.released_indexes | {series_id: max(index, self.get_pruned_index(series_id))}
         self.changed.notify()
 
     def has_space_for(self, index: int) -> bool:
@@ -208,8 +229,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         """Return the blobs of `entry` that this replica must hold."""
         log_format = self.log_format
         is_active = entry.index > self.state.index or entry in log_format.get_active_entries(self.state)
-        is_pruned = entry.index < self.pruned_index and not log_format.is_permanent(entry)
-        is_released = not is_active and (log_format.is_transient(entry) or is_pruned)
+        is_released = not is_active and (log_format.is_transient(entry) or self.is_pruned(entry))
         return () if is_released else log_format.get_blob_digests(entry)
 
     def list_blob_digests(self, records: Sequence[LogRecord[EntryT]]) -> tuple[bytes, ...]:
@@ -321,8 +341,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def reset_pruning(self) -> None:
         """Forget the prunes of a log that is being replaced. The new log may need those blobs again."""
-        await self.save_progress(pruned_index=0, checkpoint=LogPosition())
-        self._released_index = self.awaited_checkpoint_index = 0
+        await self.save_progress(checkpoint=LogPosition(), released_indexes={}, deleted_indexes={}, scanned_index=0)
+        self.released_indexes, self.awaited_checkpoint_index = {}, 0
 
     async def save_commit(self, position: LogPosition | None = None) -> None:
         """Store a committed position, by default the last one. One caller at a time; it needs no `lock`."""
@@ -342,17 +362,21 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if parent_index > self.head_state.index:
             raise ReplicationError(f"index={parent_index + 1} does not extend last_index={self.head_state.index}")
         snapshots = self._apply_records(await self._read_snapshot(parent_index), records)
-        if blobs:
+        if blobs.keys() - self._staged_blobs.keys():
             self.require_space(records[-1].entry.index)
         if is_proposal and not blobs.keys() >= set(self.list_blob_digests(records)):
             raise ReplicationError(f"the proposal from index={parent_index + 1} on lacks a blob")
 
+        named = [(record.entry, digest) for record in records for digest in self.list_blob_digests([record])]
+        staged_digests = await self._install_staged_blobs(named)
+
         def verify_blobs() -> None:
             for snapshot, record in zip(snapshots, records if is_proposal else (), strict=False):
-                self.log_format.verify_blobs(snapshot.state, record.entry, blobs)
+                if not staged_digests.issuperset(self.list_blob_digests([record])):
+                    self.log_format.verify_blobs(snapshot.state, record.entry, blobs)
 
-        named = [(record.entry, digest) for record in records for digest in self.list_blob_digests([record])]
-        if items := [(entry, digest, blobs[digest]) for entry, digest in named if digest in blobs]:
+        unwritten_digests = blobs.keys() - staged_digests
+        if items := [(entry, digest, blobs[digest]) for entry, digest in named if digest in unwritten_digests]:
             await self._write_blobs(items, verify_blobs)
         # A crash during the rewriting of an equal record would lose an acknowledged one.
         equal_count = sum(map(operator.eq, await self.read_records(parent_index + 1, len(records)), records))
@@ -363,6 +387,55 @@ class ReplicaStore(Generic[EntryT, StateT]):
                 self._unreadable_data, self.has_cut_entries = b"", False
             await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
+
+    async def stage_blobs(self, draft: EntryT, blobs: Sequence[bytes]) -> None:
+        """Verify and durably store the blobs of a later entry with the body of `draft`. This needs no `lock`."""
+        contents, state = dict(zip(self.log_format.get_blob_digests(draft), blobs, strict=False)), self.state
+        if contents.keys() != set(self.log_format.get_blob_digests(draft)):
+            raise ReplicationError(f"blob_count={len(blobs)} is too low for the entry that is staged")
+        self._staged_count += 1
+        paths = {digest: self.blobs.staging_directory / f"{self._staged_count}-{digest.hex()}" for digest in contents}
+
+        def write_verified() -> None:
+            self.log_format.verify_blobs(state, draft, contents)
+            self._disk.create_directory(self.blobs.staging_directory)
+            for digest, data in contents.items():
+                _require_digest(data, digest)
+                self._disk.write_durably(paths[digest], data)
+
+        async with self._staging_lock:
+            self.require_space(draft.index)
+            self._has_staged_files = True
+            self.recent_blob_sizes.extend(map(len, blobs))
+            await self._run_blob_write(write_verified, sum(map(len, blobs)))
+            now = get_monotonic_time()
+            self._staged_blobs |= {key: StagedBlob(paths[key], len(data), now) for key, data in contents.items()}
+
+    async def delete_staged_blobs(self) -> None:
+        """Delete those of an earlier process, and those whose entry has not followed in time."""
+        if self._has_staged_files and not self._staging_lock.locked():
+            async with self._staging_lock:
+                paths = await self.run_read(lambda: list_directory(self.blobs.staging_directory))
+                self._has_staged_files = bool(paths)
+                min_time = get_monotonic_time() - (STAGING_LIFETIME_S if self.has_space else REFUSAL_TIMEOUT_S)
+                if unused := set(paths) - {
+                    item.path for item in self._staged_blobs.values() if item.staged_at > min_time
+                }:
+                    async with self.lock:
+                        self._staged_blobs = {
+                            key: item for key, item in self._staged_blobs.items() if item.path not in unused
+                        }
+                        for path in unused:
+                            await self.run_write(partial(path.unlink, missing_ok=True))
+
+    async def _install_staged_blobs(self, named: Sequence[tuple[EntryT, bytes]]) -> set[bytes]:
+        """Return the digests of the (entry, digest) pairs whose blobs were staged."""
+        items = [(entry, key, self._staged_blobs.pop(key)) for entry, key in named if key in self._staged_blobs]
+        if items:
+            await self.run_write(partial(self.blobs.install_blobs, items))
+        for _, digest, staged in items:
+            self._record_blob(digest, staged.size_bytes)
+        return {digest for _, digest, _ in items}
 
     async def truncate_log(self, index: int) -> None:
         """Forget the entries after `index`. The next write removes them from the segments."""
@@ -393,7 +466,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def _forget_entries(self, index: int) -> None:
         self.has_cut_entries = False
-        if index < max(self.state.index, self._released_index):
+        if index < max([self.state.index, *self.released_indexes.values()]):
             await self.reset_pruning()
         self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
         if index < self.state.index:
@@ -539,15 +612,18 @@ class ReplicaStore(Generic[EntryT, StateT]):
         del self._foreign_commits[MAX_FOREIGN_MARKER_COUNT:]
 
     async def _load_progress(self) -> None:
-        """The progress of a prune counts only for the log in which it was made. Up to 0.3.0 it has no `checkpoint`."""
+        """The progress of a prune counts only for the log in which it was made.
+
+        Up to 0.3.0 it has no `checkpoint`, and in 0.4.0 no `released_indexes`.
+        """
         if payloads := await self.run_read(lambda: read_frames(self.directory / "progress")):
             self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
         checkpoint = self.progress.checkpoint
         with contextlib.suppress(DamagedLogError):
-            if await self.has_entry(checkpoint.index, checkpoint.entry_hash):
-                self._released_index = checkpoint.index
-        if not self._released_index:
-            self.progress = msgspec.structs.replace(self.progress, pruned_index=0, checkpoint=LogPosition())
+            if checkpoint.index and await self.has_entry(checkpoint.index, checkpoint.entry_hash):
+                self.released_indexes = self.progress.released_indexes or {UNNAMED_JOB_ID: checkpoint.index}
+        if not self.released_indexes:
+            self.progress = Progress(FORMAT_VERSION, self.progress.promised_generation)
 
     async def _read_snapshot(self, index: int) -> LogSnapshot[StateT]:
         if index < self.state.index:
@@ -576,21 +652,25 @@ class ReplicaStore(Generic[EntryT, StateT]):
         def write_verified() -> None:
             verify()
             for _, digest, data in items:
-                if not has_digest(data, digest):
-                    raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
+                _require_digest(data, digest)
             self.blobs.write_blobs(items)
 
-        size_bytes = sum(len(data) for _, _, data in items)
+        await self._run_blob_write(write_verified, sum(len(data) for _, _, data in items))
+        for _, digest, data in items:
+            self._record_blob(digest, len(data))
+
+    async def _run_blob_write(self, function: Callable[[], None], size_bytes: int) -> None:
         try:
-            await self.run_write(write_verified, size_bytes)
+            await self.run_write(function, size_bytes)
         except DiskWriteError:
             self._refused_bytes, self._refused_at = size_bytes, get_monotonic_time()
             raise
-        for _, digest, data in items:
-            self.recent_blob_sizes.append(len(data))
-            self.damaged_blobs.pop(digest, None)
-            if self._observer is not None:
-                self._observer.record(BlobWritten(digest))
+
+    def _record_blob(self, digest: bytes, size_bytes: int) -> None:
+        self.recent_blob_sizes.append(size_bytes)
+        self.damaged_blobs.pop(digest, None)
+        if self._observer is not None:
+            self._observer.record(BlobWritten(digest))
 
     async def _write_file(self, path: Path, data: bytes) -> None:
         def write_file() -> None:
@@ -606,6 +686,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
         for record in records:
             snapshots.append(snapshots[-1].apply_entry(self.log_format, record.entry))
         return snapshots
+
+
+def _require_digest(data: bytes, digest: bytes) -> None:
+    if not has_digest(data, digest):
+        raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
 
 
 AnyStore = ReplicaStore[Any, Any]

@@ -48,10 +48,12 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
     if not await store.has_entry(request.target.index, request.target.entry_hash):
         raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
-    pruned_index, records = store.state.pruned_index, await store.read_records(request.first_index, request.count)
+    indexes = store.state.pruned_indexes
+    prunes = max(indexes.values(), default=0), indexes if request.with_pruned_indexes else {}
+    records = await store.read_records(request.first_index, request.count)
     if not request.with_blobs:
         omitted_digests = [digest for record in records for digest in store.get_needed_digests(record.entry)]
-        return RecordBatch(records, {}, omitted_digests, pruned_index)
+        return RecordBatch(records, {}, omitted_digests, *prunes)
     needed_digests = [store.get_needed_digests(record.entry) for record in records]
     read_errors: list[FileReadError] = []
 
@@ -74,7 +76,7 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
                 break
         return record_blobs
 
-    batch = RecordBatch[Any]([], {}, [], pruned_index)
+    batch = RecordBatch[Any]([], {}, [], *prunes)
     for record, blobs in zip(records, await store.run_read(read_blobs), strict=False):
         batch.records.append(record)
         for digest, data in blobs.items():
@@ -110,10 +112,10 @@ async def fetch_records(
     return records
 
 
-async def fetch_pruned_index(source: Source, position: LogPosition) -> int:
-    """Return the index of the last committed prune of `source`. Raise unless its log contains `position`."""
-    request = FetchRecords(max(position.index, 1), 1, with_blobs=False, target=position)
-    return (await _fetch_batch(source, Raw, request)).pruned_index
+async def fetch_pruned_indexes(source: Source, position: LogPosition) -> dict[str, int]:
+    """Return the last committed prune of each series at `source`. Raise unless its log contains `position`."""
+    request = FetchRecords(max(position.index, 1), 1, with_blobs=False, target=position, with_pruned_indexes=True)
+    return (await _fetch_batch(source, Raw, request)).pruned_indexes
 
 
 async def copy_log(
@@ -150,7 +152,7 @@ async def _append_batch(
             batch.blobs[digest] = data
     await store.append_records(batch.records, batch.blobs)
     # Pruned entries are committed. As unconfirmed ones without blobs, a recovery would drop them after its listing.
-    store.mark_committed(min(batch.pruned_index, batch.records[-1].entry.index))
+    store.mark_committed(min(batch.last_pruned_index, batch.records[-1].entry.index))
     for record in batch.records if batch.missing_digests else ():
         for digest in store.get_needed_digests(record.entry):
             if digest in batch.missing_digests and digest not in batch.blobs:

@@ -1,0 +1,98 @@
+"""Replicates large blobs before their entry is proposed, so that no other entry waits behind them.
+
+Staging only saves time. A replica acknowledges an entry once the blobs are at their final paths, and an append that
+fails without them is repeated with them.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.errors import PadsumError
+from padsum.replication.blobs import STAGING_LIFETIME_S
+from padsum.replication.messages import Append, StageBlobs
+from padsum.replication.peers import PeerSet
+from padsum.replication.records import LogRecord
+from padsum.replication.store import AnyStore
+
+# Smaller blobs delay other entries by less than the round trip and the fsync that staging adds to their own.
+MIN_STAGED_BYTES = 2**20
+
+
+@dataclass
+class Staging:
+    """The transfers of one entry's blobs, by replica ID. Each returns whether it has succeeded."""
+
+    tasks: dict[int, asyncio.Task[bool]]
+    started_at: float
+    is_awaited: bool = True
+
+    def has_ended(self, majority: int) -> bool:
+        results = [not task.cancelled() and task.result() for task in self.tasks.values() if task.done()]
+        return sum(results) >= majority or len(results) == len(self.tasks)
+
+
+class BlobStager:
+    """The leader's side."""
+
+    def __init__(self, store: AnyStore, peers: PeerSet, on_change: Callable[[], None]) -> None:
+        self._store, self._peers, self._on_change = store, peers, on_change
+        self._stagings: dict[tuple[bytes, ...], Staging] = {}
+
+    def start_staging(self, draft: Any, blobs: tuple[bytes, ...], replica_ids: Collection[int]) -> Staging:
+        """`draft` has the body of the entry. A replica that is over one transfer behind the majority is left out."""
+        now = get_monotonic_time()
+        self.cancel_stagings(now - STAGING_LIFETIME_S)
+        late_ids = [
+            replica_id
+            for staging in self._stagings.values()
+            for replica_id, task in staging.tasks.items()
+            if not (staging.is_awaited or task.done())
+        ]
+        staging = self._stagings[self._store.log_format.get_blob_digests(draft)] = Staging({}, now)
+        for replica_id in replica_ids:
+            if late_ids.count(replica_id) <= 1:
+                task = asyncio.create_task(self._transfer_blobs(replica_id, StageBlobs(draft, blobs)))
+                task.add_done_callback(lambda _: self._on_change())
+                staging.tasks[replica_id] = task
+        return staging
+
+    def cancel_stagings(self, max_started_at: float) -> None:
+        for digests, staging in list(self._stagings.items()):
+            if staging.started_at <= max_started_at or not staging.tasks:
+                for task in self._stagings.pop(digests).tasks.values():
+                    task.cancel()
+
+    async def take_staged_digests(self, replica_id: int, records: Sequence[LogRecord[Any]]) -> set[bytes]:
+        """Wait for the transfers of `records` to that replica, and return the blobs that it has. Each counts once."""
+        staged_digests = set[bytes]()
+        for record in records if self._stagings else ():
+            staging = self._stagings.get(digests := self._store.log_format.get_blob_digests(record.entry))
+            if staging is not None and (task := staging.tasks.get(replica_id)) is not None:
+                await asyncio.wait([task])
+                del staging.tasks[replica_id]
+                staged_digests.update(digests if not task.cancelled() and task.result() else ())
+        return staged_digests
+
+    async def omit_staged_blobs(self, replica_id: int, request: Append[Any]) -> Append[Any]:
+        if not (staged_digests := await self.take_staged_digests(replica_id, request.records)):
+            return request
+        blobs = zip(self._store.list_blob_digests(request.records), request.blobs, strict=True)
+        return replace(request, blobs=tuple(b"" if digest in staged_digests else data for digest, data in blobs))
+
+    async def _transfer_blobs(self, replica_id: int, request: StageBlobs[Any]) -> bool:
+        peer = self._peers.by_id.get(replica_id)
+        transfer: Awaitable[None] = (
+            self._store.stage_blobs(request.draft, request.blobs)
+            if peer is None
+            else peer.call(request, type(None), is_staging=True)
+        )
+        with contextlib.suppress(PadsumError):
+            await transfer
+            return True
+        return False
