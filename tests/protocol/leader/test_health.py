@@ -54,7 +54,7 @@ def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
 
 
 def test_failure_of_most_hospitals_suspends_none():
-    health = HospitalHealth()
+    health = JobHealth(HospitalHealth())
     for now in range(3):
         observe_round(health, now, failures=dict.fromkeys(HOSPITAL_IDS[:20], "no link has key"))
     assert health.get_suspended_ids(3) == set()

@@ -1,7 +1,7 @@
 """Keeps bad links and broken hospitals out of plans, for a time that grows while they stay bad."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Annotated, TypeAlias
 
@@ -39,7 +39,8 @@ class RoundObservations:
     verified_pads: PadSet = field(default_factory=PadSet)
     missing_pads: set[tuple[int, int]] = field(default_factory=set)
     corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
-    failures: dict[int, str] = field(default_factory=dict)
+    # By hospital ID, the reason of its Decline.
+    declines: dict[int, str] = field(default_factory=dict)
     # Hospitals whose own message proves them faulty, and those of them without which the round cannot finish.
     faults: dict[int, str] = field(default_factory=dict)
     fatal_fault_ids: set[int] = field(default_factory=set)
@@ -88,6 +89,26 @@ class _Penalties:
             ends_at = exported_at + remaining_s
             self.hospital_penalties[hospital_id] = Penalty(reason, 0, duration_s, ends_at, ends_at)
 
+    def _record_successes(self, hospital_ids: Iterable[int], now: float) -> None:
+        for hospital_id in self.hospital_penalties.keys() & hospital_ids:
+            penalty = self.hospital_penalties[hospital_id]
+            penalty.failure_count = 0
+            if now >= max(penalty.ends_at, penalty.reported_until):
+                del self.hospital_penalties[hospital_id]
+
+    def _record_failures(self, reasons: Mapping[int, str], member_count: int, now: float) -> list[Event]:
+        events: list[Event] = []
+        if len(reasons) > max(COMMON_CAUSE_FRACTION * member_count, 2):
+            return events
+        for hospital_id, reason in reasons.items():
+            penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
+            penalty.failure_count += 1
+            penalty.reason = reason
+            if penalty.failure_count >= HOSPITAL_FAILURE_LIMIT:
+                penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
+                events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
+        return events
+
     def _record_fault(self, hospital_id: int, reason: str, is_fatal: bool, now: float) -> list[Event]:
         penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
         penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
@@ -114,7 +135,7 @@ class HospitalHealth(_Penalties):
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
         bad_pads = observations.missing_pads | observations.corrupt_pads
-        failures = dict(observations.failures)
+        failures: dict[int, str] = {}
         working_ids: set[int] = set()
         if bad_pads or self.hospital_penalties:
             for end, action in enumerate(("drew", "fetched")):
@@ -123,22 +144,14 @@ class HospitalHealth(_Penalties):
                 for hospital_id, bad_count in Counter(pad[end] for pad in bad_pads).items():
                     if bad_count > max(good_counts[hospital_id], 1):
                         failures[hospital_id] = f"{bad_count} of the pads that it {action} were missing or corrupt"
-        for hospital_id in working_ids.intersection(self.hospital_penalties) - failures.keys():
-            penalty = self.hospital_penalties[hospital_id]
-            penalty.failure_count = 0
-            if now >= max(penalty.ends_at, penalty.reported_until):
-                del self.hospital_penalties[hospital_id]
+        self._record_successes(working_ids - failures.keys(), now)
         for link in list(self.link_penalties):
             is_verified = link in observations.verified_pads or link[::-1] in observations.verified_pads
             if is_verified and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
         events += self.record_faults(observations, now)
-        if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
-            return events
-        for hospital_id, reason in failures.items():
-            events += self._penalize_hospital(hospital_id, reason, now)
-        return events
+        return events + self._record_failures(failures, observations.member_count, now)
 
     def record_faults(self, observations: RoundObservations, now: float) -> list[Event]:
         """Name the hospitals that have sent wrong symbols since the last call with these `observations`.
@@ -165,18 +178,9 @@ class HospitalHealth(_Penalties):
                 events.append(LinkQuarantined(link, penalty.duration_s))
         return events
 
-    def _penalize_hospital(self, hospital_id: int, reason: str, now: float) -> list[Event]:
-        penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
-        penalty.failure_count += 1
-        penalty.reason = reason
-        if penalty.failure_count < HOSPITAL_FAILURE_LIMIT:
-            return []
-        penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
-        return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]
-
 
 class JobHealth(_Penalties):
-    """Adds the hospitals that spoil one job's sums. The cause may be that job's data set or trainer."""
+    """Adds the hospitals that decline one job's plans or spoil its sums. Its data set or trainer may be the cause."""
 
     def __init__(self, shared: HospitalHealth, seed: int = 0) -> None:
         super().__init__()
@@ -194,9 +198,10 @@ class JobHealth(_Penalties):
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """An overflow starts no search, but during one a faulty hospital is its likely cause."""
         events = self.shared.record_observations(observations, now)
-        self.hospital_penalties = {
-            key: item for key, item in self.hospital_penalties.items() if now < max(item.ends_at, item.reported_until)
-        }
+        if self.hospital_penalties:
+            working_ids = {key for end in (0, 1) for key in observations.verified_pads.count_pads(end)}
+            self._record_successes(working_ids - observations.declines.keys(), now)
+        events += self._record_failures(observations.declines, observations.member_count, now)
         has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
         has_failed |= observations.may_have_overflowed and observations.draw is not None
         if has_failed or observations.has_exact_sum:
