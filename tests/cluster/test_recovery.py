@@ -44,13 +44,13 @@ def test_recovery_lists_the_lost_job_and_ends_the_stopped_one(tmp_path):
         assert stop_job_on_terminal(directory, b"n\n") == 1
         assert cluster.get_status().job_state == "running"
         assert stop_job_on_terminal(directory, b"y\n") == 0
-        # This hospital never sees the first job again, so it cannot count the jobs.
+        # This hospital gets both jobs in any order, so it cannot count them.
         cluster.nodes["hospital-0"].kill()
         shutil.rmtree(directory / "hospital-0/data/models")
         lost_job_id = start_job(cluster, "lost")
         cluster.start(["hospital-0"])
         cluster.wait_for_inclusion(0)
-        assert list_jobs(directory / "hospital-0") == [(2, "lost")]
+        assert sorted(list_jobs(directory / "hospital-0")) == [(1, "job"), (2, "lost")]
         stop_processes(cluster.list_hospitals())
         for name in COORDINATOR_NAMES:
             cluster.nodes[name].kill()
