@@ -12,6 +12,7 @@ from padsum.masking.policy import Policy
 from padsum.masking.spanning import SpanningRule
 from padsum.scheduling.allocator import KeyAllocator
 from padsum.scheduling.availability import HospitalState
+from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import PadSizer, PlannedRound, RoundResult, Wait
 from padsum.scheduling.failures import get_max_spare_count
 from padsum.scheduling.network import Floats, Mask, list_pads
@@ -59,6 +60,7 @@ class Environment:
     has_split_pools: bool = False
     hub_count: int | None = None
     min_step_s: float = 0.01  # multiplied by the seconds since the last round, if that is more than one
+    capacity: SharedCapacity = INDEPENDENT_LINKS
 
 
 @dataclass(frozen=True)
@@ -134,7 +136,7 @@ class Simulation:
         environment, count = self.environment, len(self.environment.rates)
         self.allocator = KeyAllocator()
         self.live_at = np.zeros(count)
-        self._stock = StockTable()
+        self._stock = StockTable(environment.capacity)
         self._generator = np.random.default_rng(self.seed)
         self._failure_ranks = self._generator.permutation(count) + 1.0
         self._usable_lifetime_s = max(environment.lifetime_s - self.settings.stock_lifetime_s, 0)
@@ -144,6 +146,7 @@ class Simulation:
             environment.initial_age_s,
             environment.has_split_pools,
             environment.hub_count,
+            environment.capacity,
         )
         self._outage_at = -outages.duration_s if (outages := environment.outages) else np.inf
         self._reported_at = -np.inf
