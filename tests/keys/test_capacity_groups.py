@@ -2,6 +2,8 @@ import pytest
 
 from padsum.config.federation import check_new_federation, parse_federation
 from padsum.errors import ConfigError
+from padsum.protocol.messages import decode_hospital_message, encode_message
+from padsum.protocol.stock_reports import build_stock_report, decode_stock_report
 from padsum.scheduling.capacity import SharedCapacity, Trunk
 from tests.support.keys import start_key_network
 
@@ -14,6 +16,7 @@ async def test_groups_reach_the_coordinators_and_every_hospital_reports_its_own(
         assert network.load_config("coordinator-0").key_capacity == SharedCapacity(50, trunks)
         assert len(await network.create_client(0).draw_pads(1, [5, 11], 600, 30, 30)) == 2
         stock = await network.create_client(11).get_stock([], 30)
+        stock = decode_stock_report(decode_hospital_message(encode_message(build_stock_report((), 1, stock))), 0)
         assert stock.group_bytes == {"device of hospital 11": 4400, "trunk 1": 1400}
 
 

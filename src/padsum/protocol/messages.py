@@ -350,6 +350,9 @@ class StockReport(BaseMessage, frozen=True):
     outgoing_bytes: bytes = b""
     discarded_bytes: int = 0
     buffered_bytes: int = 0
+    # As in LinkStock.
+    group_bytes: Annotated[dict[Text, float], msgspec.Meta(max_length=2048)] = msgspec.field(default_factory=dict)
+    draw_limit_bytes_per_s: float | None = None
 
 
 class Refusal(BaseMessage, frozen=True):

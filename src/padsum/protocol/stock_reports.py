@@ -27,17 +27,27 @@ def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, st
         outgoing_data,
         stock.discarded_bytes,
         stock.buffered_bytes,
+        dict(stock.group_bytes),
+        stock.draw_limit_bytes_per_s,
     )
 
 
 def decode_stock_report(report: StockReport, link_count: int) -> LinkStock:
+    stock = LinkStock(
+        _NO_VALUES,
+        _NO_VALUES,
+        report.expired_bytes,
+        report.failed_peer_ids,
+        group_bytes=report.group_bytes,
+        draw_limit_bytes_per_s=report.draw_limit_bytes_per_s,
+    )
     if not (link_count or report.stock_bytes or report.rates_bytes_per_s):
-        return LinkStock(_NO_VALUES, _NO_VALUES, report.expired_bytes, report.failed_peer_ids)
+        return stock
     stock_bytes, rates = (_decode_values(data, link_count) for data in (report.stock_bytes, report.rates_bytes_per_s))
     if not all((np.isfinite(values) & (values >= 0)).all() for values in (stock_bytes, rates)):
         raise ProtocolError("the stock report has a negative or non-finite value")
     outgoing_bytes = _decode_values(report.outgoing_bytes, link_count) if report.outgoing_bytes else None
-    return LinkStock(stock_bytes, rates, report.expired_bytes, report.failed_peer_ids, outgoing_bytes)
+    return stock._replace(stock_bytes=stock_bytes, rates=rates, outgoing_bytes=outgoing_bytes)
 
 
 def _decode_values(data: bytes, link_count: int) -> Floats:
