@@ -47,6 +47,7 @@ class _Body(msgspec.Struct):
     checkpoint_round_id: int = 0
     round_id_floor: int = 0
     is_forced: bool = False
+    is_last: bool = False
 
 
 class _Entry(msgspec.Struct):
@@ -82,6 +83,7 @@ class Replica:
     last_round_id: int = 0
     entry_checksums: dict[int, int] = field(default_factory=dict)
     saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
+    final_round_ids: set[int] = field(default_factory=set)  # Each has finished its job.
     pruned_round_id: int = 0
     reissued_round_ids: set[int] = field(default_factory=set)
     # A forced recovery has given up the rounds whose IDs lie strictly between the two of a pair.
@@ -140,6 +142,8 @@ def read_replica(directory: Path) -> Replica:
             if body.type == "RoundSaved":
                 save = SavedRound(body.round_id, tuple(body.participant_ids), body.aggregate_digest, body.model_digest)
                 replica.saves[save] = entry.index
+                if body.is_last:
+                    replica.final_round_ids.add(body.round_id)
                 saved_round_id = saved_round_ids[body.model_digest] = body.round_id
             elif body.type == "JobChanged":
                 earlier_round_id = saved_round_ids.setdefault(body.model_digest, saved_round_id)

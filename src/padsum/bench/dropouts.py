@@ -6,11 +6,10 @@ dropouts by itself, on one machine or many, and the count per round is exact wit
 
 from collections.abc import Collection
 
-import numpy as np
 from msgspec import Struct
 
 from padsum.bench.scenario import DropoutAction, DropoutPhase, Scenario
-from padsum.bench.seeding import Stream, create_generator
+from padsum.bench.seeding import Stream, create_generator, draw_ranks, shuffle_by_rank
 
 # What phase="any" draws from.
 PHASES: tuple[DropoutPhase, ...] = ("before_key_fetch", "after_key_fetch", "after_upload", "during_unmask")
@@ -26,15 +25,13 @@ class RoundDropout(Struct, frozen=True):
 
 def draw_dropouts(scenario: Scenario, round_id: int, member_ids: Collection[int]) -> dict[int, RoundDropout]:
     """Return the dropouts of `round_id` by hospital ID. No hospital is drawn twice in one round."""
-    ranks = 1 + create_generator(scenario.seed, Stream.DROPOUT_RANKS).permutation(scenario.federation.hospitals)
+    ranks = draw_ranks(scenario.seed, Stream.DROPOUT_RANKS, scenario.federation.hospitals)
     generator = create_generator(scenario.seed, Stream.DROPOUTS, round_id)
-    candidate_ids = np.array(sorted(member_ids), dtype=np.int64)
+    candidate_ids = sorted(member_ids)
     dropouts: dict[int, RoundDropout] = {}
     for rule in scenario.dropouts:
-        # The largest values of log(weight) + Gumbel noise are a weighted sample without replacement.
-        scores = generator.gumbel(size=len(candidate_ids)) - rule.zipf_exponent * np.log(ranks[candidate_ids])
-        candidate_ids = candidate_ids[np.argsort(-scores)]
-        for hospital_id in candidate_ids[: rule.count].tolist():
+        candidate_ids = shuffle_by_rank(generator, candidate_ids, ranks, rule.zipf_exponent)
+        for hospital_id in candidate_ids[: rule.count]:
             phase = PHASES[generator.integers(len(PHASES))] if rule.phase == "any" else rule.phase
             dropouts[hospital_id] = RoundDropout(round_id, hospital_id, phase, rule.action, rule.duration_s)
         candidate_ids = candidate_ids[rule.count :]

@@ -15,9 +15,11 @@ from padsum.bench.control import MAX_NOTICE_BYTES, NodeControl, Notice, bind_not
 from padsum.bench.disks import measure_directory
 from padsum.bench.dropouts import RoundDropout
 from padsum.bench.faults import FaultInjector
+from padsum.bench.job_driver import JobDriver, have_jobs_ended
 from padsum.bench.layout import RunLayout, format_node_name, parse_role
-from padsum.bench.monitor import fetch_snapshot
+from padsum.bench.monitor import fetch_first_model, fetch_snapshot
 from padsum.bench.nodes import Node
+from padsum.bench.provision import build_job_specs
 from padsum.bench.proxy import Network
 from padsum.bench.resources import BYTES_PER_MB, ResourceMeter, list_process_groups
 from padsum.bench.scenario import Scenario
@@ -137,6 +139,7 @@ class Harness:
         records.append_record(self._layout.samples_directory / f"{self._file_stem}.jsonl", sample)
 
     async def _run_interval(self, node_names: Sequence[str], start_time: float | None, client: OperatorClient) -> None:
+        job_specs = build_job_specs(self._scenario, self._layout) if self._is_operator(node_names) else {}
         launched_at = get_monotonic_time()
         # Only here is the wall clock read for scheduling, so that a later change of it moves nothing.
         wall_offset_s = get_true_wall_time() - launched_at
@@ -164,6 +167,9 @@ class Harness:
             self._start_task(self._restart_crashed_nodes())
         self._start_task(self._create_injector(client, has_other_machines=start_time is not None).run(self._started_at))
         self._start_task(self._sample_resources())
+        driver = JobDriver(client, self._started_at, start_time is not None, self._record_sample, self._show_event)
+        for job, spec in job_specs.items():
+            self._start_task(driver.run_job(job, spec))
         is_job_finished = False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._started_at + self._scenario.duration_s - get_monotonic_time()):
@@ -175,11 +181,19 @@ class Harness:
         if is_job_finished and start_time is not None:
             # The other machines learn from the leader that the job has finished, so it must outlast their next sample.
             await asyncio.sleep(2 * self._get_sample_interval_s())
-        if self._scenario.training.data is not None and format_node_name("coordinator", 0) in self._nodes:
+        if self._scenario.training.data is not None and self._is_operator(node_names):
             try:
-                self._layout.model_path.write_bytes((await client.get_model()).model)
+                self._layout.model_path.write_bytes(await fetch_first_model(client, self._scenario))
             except PadsumError as error:
                 self._show_progress(f"The report will lack test_auc, because the final model is unavailable: {error}")
+
+    @staticmethod
+    def _is_operator(node_names: Iterable[str]) -> bool:
+        """Of several machines, the one with coordinator 0 starts the jobs and keeps the snapshots."""
+        return format_node_name("coordinator", 0) in node_names
+
+    def _show_event(self, text: str) -> None:
+        self._show_progress(f"{self._get_elapsed_s():6.1f} s  {text}")
 
     def _start_nodes(self, node_names: Sequence[str], is_started: bool) -> None:
         control = NodeControl(is_started=is_started)
@@ -199,7 +213,7 @@ class Harness:
         def record_fault(fault: records.FaultRecord) -> None:
             records.append_record(fault_path, fault)
             targets = ", ".join(fault.targets) if len(fault.targets) <= 5 else f"{len(fault.targets)} targets"
-            self._show_progress(f"{self._get_elapsed_s():6.1f} s  fault: {fault.action} {targets}")
+            self._show_event(f"fault: {fault.action} {targets}")
 
         async def find_leader() -> str:
             while True:
@@ -305,17 +319,22 @@ class Harness:
         self._record_sample(records.ResourceSample(get_true_wall_time(), roles))
 
     async def _sample_status(self, client: OperatorClient) -> None:
-        """Return only if the job finishes. Of several machines, the one with coordinator 0 keeps the snapshots."""
-        shown_at_s = 0.0
+        """Return only if the jobs finish."""
+        shown_at_s, saved_round_count = 0.0, None
+        job_count = sum(group.count for group in self._scenario.jobs)
         while True:
             await asyncio.sleep(self._get_sample_interval_s())
             snapshot = await fetch_snapshot(client)
-            if format_node_name("coordinator", 0) in self._nodes:
+            if self._is_operator(self._nodes):
                 self._record_sample(records.StatusSample(get_true_wall_time(), snapshot.fields))
             if self._get_elapsed_s() - shown_at_s >= 10:
                 shown_at_s = self._get_elapsed_s()
-                self._show_progress(f"{shown_at_s:6.1f} s  {snapshot.summary}")
-            if snapshot.is_job_finished:
+                self._show_event(snapshot.summary)
+            if not job_count and snapshot.is_job_finished:
+                return
+            previous_count, saved_round_count = saved_round_count, snapshot.fields.get("saved_round_count")
+            is_idle = snapshot.leader_name is not None and saved_round_count == previous_count
+            if job_count and is_idle and await have_jobs_ended(client, job_count):
                 return
 
 

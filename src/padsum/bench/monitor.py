@@ -4,7 +4,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from padsum.bench.jobs import list_jobs
 from padsum.bench.layout import format_node_name
+from padsum.bench.scenario import Scenario
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.operations.client import OperatorClient
@@ -33,6 +35,15 @@ async def fetch_snapshot(client: OperatorClient) -> ClusterSnapshot:
         and all(each.is_voter and each.state in ("leader", "follower") for each in replication.replicas),
         status.is_job_finished,
     )
+
+
+async def fetch_first_model(client: OperatorClient, scenario: Scenario) -> bytes:
+    """Return the latest model of the scenario's first job."""
+    numbers = {info.name: info.number for info in await client.list_jobs()}
+    name = list_jobs(scenario)[0].name
+    if scenario.jobs and name not in numbers:
+        raise PadsumError(f"job {name} has not started")
+    return (await client.get_model(job_number=numbers.get(name))).model
 
 
 def _compact_status(status: FederationStatus) -> dict[str, Any]:

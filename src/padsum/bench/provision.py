@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from padsum.bench.jobs import ScenarioJob, list_jobs
 from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.scenario import Scenario
 from padsum.config.address import Address, parse_address
@@ -18,7 +19,7 @@ from padsum.config.federation import (
     parse_federation,
 )
 from padsum.config.toml import Table, build_table, merge_tables
-from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset
+from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset, read_manifest
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.preparation import assume_views, prepare_dataset
 from padsum.datasets.writer import save_dataset
@@ -31,8 +32,10 @@ PORTS_PER_COORDINATOR = 4
 
 
 def build_federation(scenario: Scenario, job: Table, source: object) -> Federation:
-    """Return the scenario's federation, without addresses. The scenario's [job] table overrides keys of `job`."""
-    key = scenario.key
+    """Return the scenario's federation, without addresses. The scenario's [job] table overrides keys of `job`.
+
+    With [[jobs]], the federation has no job of its own: the harness starts them.
+    """
     table = {
         "name": "bench",
         "hospital_count": scenario.federation.hospitals,
@@ -41,14 +44,29 @@ def build_federation(scenario: Scenario, job: Table, source: object) -> Federati
         "key_server_count": scenario.key_server_count,
         "policy": scenario.policy,
         "rounds": {"interval_s": scenario.federation.round_interval_s} | scenario.rounds,
-        # The harness fills the pools itself, when the measured interval starts.
-        "key": {"rate_bytes_per_s": key.rate_bytes_per_s, "lifetime_s": key.lifetime_s}
-        | {"standard_only": key.standard_only}
-        | build_table({"hub_count": key.hub_count}),
-        "job": merge_tables(job, scenario.job),
+        "key": build_table(scenario.key.supply),
+        "job": None if scenario.jobs else merge_tables(job, scenario.job),
         "learning": scenario.learning,
     }
     return parse_federation(table, source)
+
+
+def build_job_specs(scenario: Scenario, layout: RunLayout) -> dict[ScenarioJob, JobSpec]:
+    """Return what the operator signs for each job of [[jobs]]."""
+    common_table = merge_tables(_build_base_job(scenario, layout), scenario.job)
+    specs = {}
+    for job in list_jobs(scenario) if scenario.jobs else ():
+        table = common_table | {"name": job.name, "parameter_count": job.parameters}
+        if len(job.hospital_ids) < scenario.federation.hospitals:
+            table["hospital_ids"] = job.hospital_ids
+        specs[job] = convert_table(table, JobSpec, f"scenario {scenario.name!r}, job {job.name!r}")
+    return specs
+
+
+def _build_base_job(scenario: Scenario, layout: RunLayout) -> Table:
+    if scenario.training.data is None:
+        return build_table(create_vector_job(scenario.federation.parameters))
+    return get_job_fields(read_manifest(layout.dataset_directory)) | {"parameter_count": scenario.federation.parameters}
 
 
 def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: PortAllocator) -> Federation:
@@ -132,10 +150,10 @@ def _provision_run(
     parts: list[Dataset] = []
     if scenario.training.data is not None:
         dataset = _import_training_data(scenario.training.data, scenario.training.backbone, layout)
-        job = get_job_fields(dataset) | {"parameter_count": scenario.federation.parameters}
-        federation = build_federation(scenario, job, source)
+        federation = build_federation(scenario, _build_base_job(scenario, layout), source)
         dataset = assume_views(dataset, tuple(scenario.job.get("views", ())))
         parts = partition_dataset(dataset, scenario.federation.hospitals, scenario.seed)
+    build_job_specs(scenario, layout)  # An invalid job must fail before any node starts.
     part_directories = [
         layout.cluster_directory / format_node_name("hospital", hospital_id) / "dataset"
         for hospital_id in range(len(parts))

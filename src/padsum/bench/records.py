@@ -54,6 +54,18 @@ class NodeCrashed(BaseSample, frozen=True):
     log_tail: str
 
 
+class JobStarted(BaseSample, frozen=True):
+    """The leader has accepted the job, to run or to wait in the queue."""
+
+    name: str
+    job_id: str
+
+
+class JobRefused(BaseSample, frozen=True):
+    name: str
+    reason: str
+
+
 class ResourceSample(BaseSample, frozen=True):
     roles: dict[str, RoleUsage]
 
@@ -64,7 +76,7 @@ class StatusSample(BaseSample, frozen=True):
     status: dict[str, Any]
 
 
-Sample = IntervalStarted | IntervalEnded | NodeCrashed | ResourceSample | StatusSample
+Sample = IntervalStarted | IntervalEnded | NodeCrashed | JobStarted | JobRefused | ResourceSample | StatusSample
 
 
 def append_record(path: Path, record: msgspec.Struct) -> None:
@@ -77,3 +89,13 @@ def read_records(paths: Iterable[Path], decoder: msgspec.json.Decoder[T], marker
     for path in sorted(paths):
         with path.open("rb") as file:
             yield from (decoder.decode(line) for line in file if marker in line and line.endswith(b"\n"))
+
+
+def read_faults(history_directory: Path) -> list[FaultRecord]:
+    """Return each fault once. Every machine records it, whichever has its targets."""
+    faults = read_records(history_directory.glob("faults-*.jsonl"), msgspec.json.Decoder(FaultRecord))
+    return list({(fault.fault_index, fault.repetition): fault for fault in faults}.values())
+
+
+def read_dropouts(history_directory: Path) -> Iterator[DropoutRecord]:
+    return read_records(history_directory.glob("hospital-*/dropouts*.jsonl"), msgspec.json.Decoder(DropoutRecord))

@@ -11,11 +11,13 @@ import numpy as np
 
 from padsum import events
 from padsum.audit.findings import Verification
-from padsum.audit.replicas import SavedRound, read_replica
+from padsum.audit.replicas import Replica, SavedRound, read_replica
 from padsum.audit.saved_rounds import CAUGHT_UP_STATES
 from padsum.bench import records
+from padsum.bench.job_report import format_jobs, summarize_jobs
 from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.records import read_records
+from padsum.bench.rounds import Interval, Save, collect_rounds, count_rounds_per_hospital, list_gap_boundaries
 from padsum.config.nodes import load_coordinator_config
 from padsum.datasets.dataset import load_dataset
 from padsum.errors import PadsumError
@@ -28,18 +30,6 @@ MAX_TIMELINE_LENGTH = 60
 
 Report = dict[str, Any]
 _event_decoder = msgspec.json.Decoder(events.AuditRecord)
-
-
-class Interval(msgspec.Struct, frozen=True):
-    start_time: float
-    end_time: float
-
-    def __contains__(self, wall_time: float) -> bool:
-        return self.start_time <= wall_time <= self.end_time
-
-    @property
-    def duration_s(self) -> float:
-        return self.end_time - self.start_time
 
 
 def build_report(layout: RunLayout, verification: Verification) -> Report:
@@ -58,7 +48,10 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
     save_times = [each.wall_time for each in coordinator_records if isinstance(each.event, events.RoundSaveCommitted)]
     if save_times and any(end.is_job_finished for end in ends):
         interval = Interval(interval.start_time, save_times[-1])
-    rounds = _summarize_rounds(coordinator_records, interval, scenario.federation.hospitals, _read_logged_saves(layout))
+    replicas = list(map(read_replica, layout.cluster_directory.glob("coordinator-*/data/replica")))
+    final_round_ids = {round_id for replica in replicas for round_id in replica.final_round_ids}
+    saves, abandon_reasons = collect_rounds(coordinator_records, _read_logged_saves(replicas))
+    rounds = _summarize_rounds(saves, abandon_reasons, interval, scenario.federation.hospitals)
     return {
         "format_version": REPORT_FORMAT_VERSION,
         "name": scenario.name,
@@ -71,6 +64,8 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         "startup_s": round(max(start.startup_s for start in starts), 1),
         "cpu_count": starts[0].cpu_count,
         **rounds,
+        "leader_changes": sum(isinstance(record.event, events.LeadershipGained) for record in coordinator_records),
+        **summarize_jobs(layout, interval, saves, samples, final_round_ids),
         **_summarize_key(layout, interval, rounds["updates"]),
         **_summarize_faults(layout, interval),
         **_summarize_resources(samples_by_harness),
@@ -101,56 +96,22 @@ def _read_events(layout: RunLayout, node_pattern: str, marker: bytes = b"") -> I
     return read_records(layout.history_directory.glob(f"{node_pattern}/events-*.jsonl"), _event_decoder, marker)
 
 
-def _read_logged_saves(layout: RunLayout) -> dict[int, SavedRound]:
+def _read_logged_saves(replicas: Iterable[Replica]) -> dict[int, SavedRound]:
     """Return, by ID, each round that a replica's log holds as saved and committed."""
     return {
         save.round_id: save
-        for replica in map(read_replica, layout.cluster_directory.glob("coordinator-*/data/replica"))
+        for replica in replicas
         for save, index in replica.saves.items()
         if index <= replica.commit_index
     }
 
 
 def _summarize_rounds(
-    audit_records: Iterable[events.AuditRecord],
-    interval: Interval,
-    hospital_count: int,
-    logged_saves: dict[int, SavedRound],
+    saves: Sequence[Save], reasons_by_round: dict[int, str], interval: Interval, hospital_count: int
 ) -> Report:
-    participants_by_round: dict[int, tuple[int, ...]] = {}
-    reasons_by_round: dict[int, str] = {}
-    boundaries = [interval.start_time]
-    opened_round_ids: set[int] = set()
-    # By blob digest: when a leader last asked etcd to commit the entry that names it.
-    commit_times: dict[bytes, float] = {}
-    leader_count = 0
-    for record in audit_records:
-        match record.event:
-            case events.RoundSaveCommitted() as saved if saved.round_id not in participants_by_round:
-                participants_by_round[saved.round_id] = saved.participant_ids
-                boundaries.append(record.wall_time)
-            case events.RoundAbandonCommitted() as abandoned:
-                reasons_by_round[abandoned.round_id] = abandoned.reason
-            case events.RoundOpenCommitted() as opened:
-                opened_round_ids.add(opened.round_id)
-            case events.BlobsReplicated(digests):
-                commit_times |= dict.fromkeys(digests, record.wall_time)
-            case events.LeadershipGained():
-                leader_count += 1
-    for round_id in opened_round_ids - participants_by_round.keys():
-        if round_id > max(participants_by_round, default=0):
-            continue
-        if round_id in logged_saves:  # Its leader lost the term before it learned that the commit had succeeded.
-            participants_by_round[round_id] = logged_saves[round_id].participant_ids
-            # The failover follows that commit, so the successor's start would cut it into two shorter gaps.
-            if (commit_time := commit_times.get(logged_saves[round_id].aggregate_digest)) is not None:
-                boundaries.append(commit_time)
-        else:
-            reasons_by_round.setdefault(round_id, "the leader changed while the round was open")
-    boundaries.sort()
-    gaps_s = np.diff([*boundaries, interval.end_time])
-    counts = [len(participant_ids) for participant_ids in participants_by_round.values()]
-    round_counts = Counter(member_id for member_ids in participants_by_round.values() for member_id in member_ids)
+    boundaries = list_gap_boundaries(saves, interval)
+    gaps_s = np.diff(boundaries)
+    counts = [len(save.participant_ids) for save in saves]
     hours = interval.duration_s / 3600
     return {
         "saved_rounds": len(counts),
@@ -160,7 +121,7 @@ def _summarize_rounds(
         "updates_per_hour": round(sum(counts) / hours, 1),
         "mean_participants": round(sum(counts) / len(counts), 2) if counts else 0.0,
         "min_participants": min(counts, default=0),
-        "rounds_per_hospital": [round_counts[hospital_id] for hospital_id in range(hospital_count)],
+        "rounds_per_hospital": count_rounds_per_hospital(saves, hospital_count),
         "gap_p50_s": _compute_percentile(gaps_s, 50),
         "gap_p99_s": _compute_percentile(gaps_s, 99),
         "gap_max_s": _compute_percentile(gaps_s, 100),
@@ -168,7 +129,6 @@ def _summarize_rounds(
             {"from_s": round(boundaries[index] - interval.start_time, 1), "gap_s": round(float(gaps_s[index]), 3)}
             for index in np.argsort(-gaps_s)[:5]
         ],
-        "leader_changes": leader_count,
         "abandon_reasons": dict(Counter(reasons_by_round.values()).most_common(10)),
     }
 
@@ -201,17 +161,10 @@ def _summarize_key(layout: RunLayout, interval: Interval, update_count: int) -> 
 
 
 def _summarize_faults(layout: RunLayout, interval: Interval) -> Report:
-    fault_paths = layout.history_directory.glob("faults-*.jsonl")
-    # Every machine records a fault, whichever has its targets.
-    faults = {
-        (fault.fault_index, fault.repetition): fault
-        for fault in read_records(fault_paths, msgspec.json.Decoder(records.FaultRecord))
-    }
     counts: Counter[str] = Counter()
-    for fault in faults.values():
+    for fault in records.read_faults(layout.history_directory):
         counts[fault.action] += len(fault.targets)
-    dropout_paths = layout.history_directory.glob("hospital-*/dropouts*.jsonl")
-    for record in read_records(dropout_paths, msgspec.json.Decoder(records.DropoutRecord)):
+    for record in records.read_dropouts(layout.history_directory):
         if record.wall_time in interval:
             counts[f"dropout {record.dropout.action} {record.dropout.phase}"] += 1
     return {"faults_injected": counts.total(), "faults_by_action": dict(sorted(counts.items()))}
@@ -234,20 +187,24 @@ def _summarize_resources(samples_by_harness: Iterable[list[records.Sample]]) -> 
 def _summarize_latencies(layout: RunLayout, coordinator_records: Sequence[events.AuditRecord]) -> Report:
     """Return the percentiles of each phase of a saved round, and of each milestone since the round opened."""
     times: dict[type, dict[int, float]] = defaultdict(dict)
+    round_ids_by_job: dict[tuple[str, int], list[int]] = defaultdict(list)  # By job ID and term.
     for record in coordinator_records:
         event = record.event
+        if isinstance(event, events.RoundOpenCommitted):
+            round_ids_by_job[event.job_id, event.term].append(event.round_id)
         if isinstance(event, events.RoundOpenCommitted | events.RoundCloseCommitted | events.RoundSaveCommitted):
             times[type(event)].setdefault(event.round_id, record.wall_time)
     opened, closed, saved = (
         times[kind] for kind in (events.RoundOpenCommitted, events.RoundCloseCommitted, events.RoundSaveCommitted)
     )
-    round_ids = sorted(opened.keys() & closed.keys() & saved.keys())
+    round_ids = opened.keys() & closed.keys() & saved.keys()
+    successions = [pair for group in round_ids_by_job.values() for pair in pairwise(group) if round_ids >= set(pair)]
     durations_s = defaultdict(
         list,
         open_to_close=[closed[round_id] - opened[round_id] for round_id in round_ids],
         close_to_save=[saved[round_id] - closed[round_id] for round_id in round_ids],
         open_to_save=[saved[round_id] - opened[round_id] for round_id in round_ids],
-        save_to_open=[opened[later] - saved[earlier] for earlier, later in pairwise(round_ids) if later == earlier + 1],
+        save_to_open=[opened[later] - saved[earlier] for earlier, later in successions],
     )
     milestones = {
         events.PlanAccepted: "open_to_plan_accepted",
@@ -323,6 +280,7 @@ def format_report(report: Report) -> str:
         f"{report['name']}: {report['scheme']}, T = {report['collusion_threshold']}, {report['duration_s']:.0f} s"
         + ("" if report["is_complete"] else " (interrupted)"),
         f"  updates/h      {report['updates_per_hour']:,.0f} ({report['rounds_per_hour']:,.0f} rounds/h)",
+        *format_jobs(report),
         f"  rounds         {report['saved_rounds']} saved, {report['abandoned_rounds']} abandoned",
         f"  participants   mean {report['mean_participants']}, smallest list {report['min_participants']}; "
         f"least-included hospital in {min(report['rounds_per_hospital'])} rounds",

@@ -1,20 +1,28 @@
-"""Scenario files: a federation, its key supply and its faults. docs/scenarios.md describes every key."""
+"""Scenario files: a federation, its key supply, its jobs and its faults. docs/scenarios.md describes every key."""
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, Struct, field
 
 from padsum.config.federation import MAX_HOSPITAL_COUNT, choose_key_server_count
+from padsum.config.keys import KeySupply
 from padsum.config.toml import Table, convert_table, merge_tables, parse_overrides, read_table
+from padsum.learning.job import MAX_PARAMETER_COUNT
+from padsum.scheduling.capacity import Trunk
 
 MAX_DURATION_S = 365 * 86400
+MAX_JOB_COUNT = 10_000
+MIN_PERIOD_S = 0.1
 
+T = TypeVar("T")
 Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 ByteRate = Annotated[float, Meta(gt=0, le=1e10)]
 Sigma = Annotated[float, Meta(ge=0, le=10)]
+ZipfExponent = Annotated[float, Meta(ge=0, le=10)]
 Index = Annotated[int, Meta(ge=0)]
 Link = tuple[int, int]  # The lower hospital ID comes first.
 
@@ -58,6 +66,10 @@ _ACTION_RULES: dict[FaultAction, tuple[tuple[str, ...], str | None]] = {
     "corrupt_upload": (("hospital",), "probability"),
     "corrupt_response": (("hospital",), "probability"),
 }
+# The keys of [job] that differ between jobs, each with the key of [[jobs]] that replaces it.
+_JOB_GROUP_KEYS = {key: key for key in ("name", "hospital_ids", "interval_s", "weight")} | {
+    "parameter_count": "parameters"
+}
 
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -100,6 +112,20 @@ class KeySection(Section, frozen=True, kw_only=True):
     rate_sigma: Sigma = 0.0
     standard_only: bool = False
     hub_count: Annotated[int, Meta(ge=1)] | None = None
+    site_bytes_per_s: ByteRate | None = None
+    trunks: tuple[Trunk, ...] = field(name="trunk", default=())
+
+    @property
+    def supply(self) -> KeySupply:
+        """It has no `initial_age_s`: the harness fills the pools itself, when the measured interval starts."""
+        return KeySupply(
+            rate_bytes_per_s=self.rate_bytes_per_s,
+            lifetime_s=self.lifetime_s,
+            standard_only=self.standard_only,
+            hub_count=self.hub_count,
+            site_bytes_per_s=self.site_bytes_per_s,
+            trunks=self.trunks,
+        )
 
 
 class TrainingSection(Section, frozen=True, kw_only=True):
@@ -107,6 +133,41 @@ class TrainingSection(Section, frozen=True, kw_only=True):
     duration_sigma: Sigma = 0.0
     data: Path | None = None  # A data set to split over the hospitals, which then run the real trainer.
     backbone: str = "builtin"  # Embeds `data`, unless that is already imported.
+
+
+class JobGroup(Section, frozen=True, kw_only=True):
+    """One [[jobs]] table: `count` jobs that differ in their names and their drawn cohorts."""
+
+    name: Annotated[str, Meta(min_length=1)] = "job"
+    count: Annotated[int, Meta(ge=1, le=MAX_JOB_COUNT)] = 1
+    parameters: Annotated[int, Meta(ge=1, le=MAX_PARAMETER_COUNT)] = 150_000
+    hospitals: Annotated[int, Meta(ge=1)] | None = None
+    hospital_ids: Annotated[tuple[Index, ...], Meta(min_length=1)] | None = None
+    hospital_zipf_exponent: ZipfExponent = 0.0
+    interval_s: Seconds | None = None
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
+    start_s: Seconds = 0.0
+    stop_s: Seconds | None = None
+    training_s: Seconds | None = None
+
+    def __post_init__(self) -> None:
+        if self.hospital_ids is not None and self.hospitals is not None:
+            raise ValueError(f"hospitals={self.hospitals} and hospital_ids exclude each other")
+        if repeated_ids := _list_repeated(self.hospital_ids or ()):
+            raise ValueError(f"hospital_ids names hospital {repeated_ids[0]} twice")
+        if self.hospital_zipf_exponent and self.hospitals is None:
+            raise ValueError(f"hospital_zipf_exponent={self.hospital_zipf_exponent} needs hospitals, the cohort's size")
+        if self.interval_s and self.interval_s < MIN_PERIOD_S:
+            raise ValueError(f"interval_s={self.interval_s} must be 0 or at least {MIN_PERIOD_S}")
+        if self.stop_s is not None and self.stop_s <= self.start_s:
+            raise ValueError(f"stop_s={self.stop_s} must exceed start_s={self.start_s}")
+
+    def list_names(self) -> list[str]:
+        return [f"{self.name}-{index}" for index in range(self.count)] if self.count > 1 else [self.name]
+
+
+def _list_repeated(values: Iterable[T]) -> list[T]:
+    return [value for value, count in Counter(values).items() if count > 1]
 
 
 class Fault(Section, frozen=True, kw_only=True):
@@ -140,8 +201,8 @@ class Fault(Section, frozen=True, kw_only=True):
             raise ValueError(f"peer={self.peer!r} has no meaning for action={self.action!r}")
         if self.peer == self.target == "leader":
             raise ValueError('peer="leader" cannot be cut off from target="leader"')
-        if 0 < self.repeat_every_s < 0.1:
-            raise ValueError(f"repeat_every_s={self.repeat_every_s} must be 0 or at least 0.1")
+        if 0 < self.repeat_every_s < MIN_PERIOD_S:
+            raise ValueError(f"repeat_every_s={self.repeat_every_s} must be 0 or at least {MIN_PERIOD_S}")
         if self.indexes is not None:
             self._validate_indexes(self.indexes)
 
@@ -172,7 +233,7 @@ class Dropout(Section, frozen=True, kw_only=True):
     phase: DropoutPhase | Literal["any"] = "any"
     action: DropoutAction = "disconnect"
     duration_s: Seconds = 1.0
-    zipf_exponent: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    zipf_exponent: ZipfExponent = 0.0
 
 
 class Scenario(Section, frozen=True, kw_only=True):
@@ -183,6 +244,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     network: NetworkSection = NetworkSection()
     key: KeySection = KeySection()
     training: TrainingSection = TrainingSection()
+    jobs: tuple[JobGroup, ...] = ()
     faults: tuple[Fault, ...] = field(name="fault", default=())
     dropouts: tuple[Dropout, ...] = field(name="dropout", default=())
     # These tables go into the federation file as they are, which validates them.
@@ -194,6 +256,10 @@ class Scenario(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.rounds.get("graph_degree") and self.rounds.get("scheme") != "graph":
             raise ValueError(f'rounds.graph_degree={self.rounds["graph_degree"]} needs rounds.scheme="graph"')
+        for index, trunk in enumerate(self.key.trunks):
+            self._validate_hospital_ids(f"key.trunk[{index}]", trunk.side_a + trunk.side_b)
+        if self.jobs:
+            self._validate_jobs()
         dropout_count = sum(dropout.count for dropout in self.dropouts)
         if dropout_count > self.federation.hospitals:
             raise ValueError(
@@ -213,9 +279,33 @@ class Scenario(Section, frozen=True, kw_only=True):
                     f"fault[{fault_index}].indexes has a link without a hub; key.hub_count={self.hub_count}"
                 )
 
+    def _validate_jobs(self) -> None:
+        for key, job_key in (("parameters", "parameters"), ("round_interval_s", "interval_s")):
+            if (value := getattr(self.federation, key)) != getattr(FederationSection(), key):
+                raise ValueError(f"federation.{key}={value} has no meaning with [[jobs]]; set {job_key} there")
+        for key, job_key in _JOB_GROUP_KEYS.items():
+            if key in self.job:
+                raise ValueError(f"job.{key} has no meaning with [[jobs]]; set {job_key} there")
+        if (job_count := sum(group.count for group in self.jobs)) > MAX_JOB_COUNT:
+            raise ValueError(f"the counts of [[jobs]] add up to {job_count}, above {MAX_JOB_COUNT}")
+        if names := _list_repeated(name for group in self.jobs for name in group.list_names()):
+            raise ValueError(f"two jobs have name={names[0]!r}; give each [[jobs]] table a name of its own")
+        hospital_count = self.federation.hospitals
+        for index, group in enumerate(self.jobs):
+            if (group.hospitals or 0) > hospital_count:
+                raise ValueError(
+                    f"jobs[{index}].hospitals={group.hospitals} exceeds federation.hospitals={hospital_count}"
+                )
+            self._validate_hospital_ids(f"jobs[{index}].hospital_ids", group.hospital_ids or ())
+
+    def _validate_hospital_ids(self, key: str, hospital_ids: Sequence[int]) -> None:
+        if (highest_id := max(hospital_ids, default=0)) >= self.federation.hospitals:
+            raise ValueError(f"{key} has {highest_id}, but the hospital IDs are 0 to {self.federation.hospitals - 1}")
+
     @property
     def key_server_count(self) -> int:
-        return self.federation.key_servers or min(choose_key_server_count(self.federation.hospitals), self.hub_count)
+        default_count = min(choose_key_server_count(self.federation.hospitals, self.key.supply), self.hub_count)
+        return self.federation.key_servers or default_count
 
     @property
     def hub_count(self) -> int:
