@@ -1,6 +1,7 @@
 """Builds a correct history in memory, lets a test damage it, and writes it with the product's own writers."""
 
 import hashlib
+import re
 from collections import defaultdict
 
 import numpy as np
@@ -10,7 +11,7 @@ from padsum import events
 from padsum.audit.checker import verify_history
 from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.bench.recorder import Recorder
-from padsum.protocol.log import Entry, LogState, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, JobSummary, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
 from padsum.replication.records import Ballot, LogRecord
 from padsum.replication.segments import FORMAT_VERSION, SegmentHeader, encode_frame
@@ -19,6 +20,7 @@ HOSPITAL_IDS = tuple(range(13))
 PARTICIPANT_IDS = HOSPITAL_IDS[:12]  # The upload of hospital 12 is always late.
 COORDINATOR_IDS = (0, 1, 2)
 ROUND_IDS = (1, 2, 3, 4, 5)
+SLOW_JOB_ID, FAST_JOB_ID = "5", "f"
 LIFETIME_S = 30.0
 UPDATE_LENGTH = 50
 
@@ -31,10 +33,27 @@ def list_all_peers(sender_id):
     return tuple(peer_id for peer_id in HOSPITAL_IDS if peer_id != sender_id)
 
 
+def assert_violation(history, promise, pattern, other_promises=()):
+    verification = history.verify()
+    assert any(re.match(f"{promise}: .*{pattern}", message) for message in verification.violations), verification
+    violated = {name for name, result in verification.promises.items() if result.status == "violated"}
+    assert violated == {promise, *other_promises}, verification.violations
+    # Summaries find the same, except that a key which differs between two machines is only missing evidence.
+    for name, result in history.verify_summaries().promises.items():
+        assert (result.status == "violated") == (name in violated) or (name, result.status) == ("P2", "incomplete")
+
+
 class HistoryBuilder:
     """`list_recipients(sender_id)` gives the peers for which a hospital draws pads."""
 
-    def __init__(self, directory, scheme="striped", list_recipients=list_all_peers, participant_ids=PARTICIPANT_IDS):
+    def __init__(
+        self,
+        directory,
+        scheme="striped",
+        list_recipients=list_all_peers,
+        participant_ids=PARTICIPANT_IDS,
+        round_ids=ROUND_IDS,
+    ):
         self.directory = directory
         self.events = defaultdict(list)
         self.updates = defaultdict(dict)  # hospital ID -> round ID -> vector
@@ -43,7 +62,7 @@ class HistoryBuilder:
         self._rng = np.random.default_rng(0)
         for coordinator_id in COORDINATOR_IDS:
             self.events[f"coordinator-{coordinator_id}"].append(events.ReplicaStateChanged("follower", ""))
-        for round_id in ROUND_IDS:
+        for round_id in round_ids:
             self._add_uploads(round_id, scheme, list_recipients)
             self._add_responses(round_id, list_recipients, participant_ids)
             self._add_save(round_id, participant_ids)
@@ -60,12 +79,14 @@ class HistoryBuilder:
         """The hospitals' clocks are days apart."""
         return 100_000.0 * hospital_id + round_id
 
-    def _add_uploads(self, round_id, scheme, list_recipients):
-        plan = events.PlanAccepted(round_id, b"plan%d" % round_id, scheme, 2, 12, HOSPITAL_IDS, 2, 1)
+    def _add_uploads(self, round_id, scheme, list_recipients, job_id=""):
+        plan = events.PlanAccepted(round_id, b"plan%d" % round_id, scheme, 2, 12, HOSPITAL_IDS, 2, 1, job_id=job_id)
         for hospital_id in HOSPITAL_IDS:
             log, peer_ids = self.events[f"hospital-{hospital_id}"], tuple(list_recipients(hospital_id))
             key_ids = tuple(create_key_id(round_id, hospital_id, peer_id) for peer_id in peer_ids)
             log.append(plan)
+            if not peer_ids:
+                continue
             self._add_receipt(hospital_id, round_id, "enc_keys", peer_ids, key_ids)
             self.updates[hospital_id][round_id] = self._rng.integers(-127, 128, UPDATE_LENGTH, dtype=np.int8)
             log.append(events.UpdateMasked(round_id, round_id, round_id - 1, ()))
@@ -85,23 +106,23 @@ class HistoryBuilder:
             log.append(events.ResponseSent(round_id, plan_hash, participant_ids, HOSPITAL_IDS[:8]))
             log.append(events.PadsDestroyed(round_id, tuple(pads.values())))
 
-    def _add_save(self, round_id, participant_ids):
+    def _add_save(self, round_id, participant_ids, job_id="", cohort_ids=HOSPITAL_IDS):
         total = sum(self.updates[hospital_id][round_id].astype(np.int32) for hospital_id in participant_ids)
         blob, model_digest = b"PSAG\x01\x04\0\0" + total.astype("<i4").tobytes(), b"model%d" % round_id
         digest = hashlib.sha256(blob).digest()
         for coordinator_id in COORDINATOR_IDS:
             self.blobs[coordinator_id][round_id] = (digest, blob)
             self.log_bodies[coordinator_id].append(
-                RoundSaved(round_id, participant_ids, round_id, digest, model_digest, False)
+                RoundSaved(round_id, participant_ids, round_id, digest, model_digest, False, job_id=job_id)
             )
             self.events[f"coordinator-{coordinator_id}"].append(events.BlobWritten(digest))
         self.events["coordinator-0"] += [
             events.RoundCloseCommitted(round_id, participant_ids),
             events.BlobsReplicated((digest,), (0, 1)),
-            events.RoundSaveCommitted(round_id, participant_ids, digest, model_digest),
+            events.RoundSaveCommitted(round_id, participant_ids, digest, model_digest, job_id),
         ]
-        for hospital_id in HOSPITAL_IDS:
-            self.events[f"hospital-{hospital_id}"].append(events.VersionShown(round_id, model_digest))
+        for hospital_id in cohort_ids:
+            self.events[f"hospital-{hospital_id}"].append(events.VersionShown(round_id, model_digest, job_id))
 
     def find_event(self, node_name, event_type, **fields):
         """Return the index and the value of the first matching event."""
@@ -172,3 +193,25 @@ class HistoryBuilder:
 
     def verify_summaries(self):
         return verify_summaries(self.write_summaries())
+
+
+class TwoJobHistoryBuilder(HistoryBuilder):
+    """Seven fast rounds pass during each of the slow job's rounds 1, 9 and 17, in which hospital 12 only holds."""
+
+    def __init__(self, directory):
+        super().__init__(directory, round_ids=())
+        for bodies in self.log_bodies.values():
+            bodies.append(JobChanged("running", b"slow", True, SLOW_JOB_ID, JobSummary(1, "slow", PARTICIPANT_IDS)))
+            bodies.append(JobChanged("running", b"fast", True, FAST_JOB_ID, JobSummary(2, "fast")))
+
+        def list_slow_recipients(sender_id):
+            return list_all_peers(sender_id) if sender_id in PARTICIPANT_IDS else ()
+
+        for slow_round_id in (1, 9, 17):
+            self._add_uploads(slow_round_id, "striped", list_slow_recipients, SLOW_JOB_ID)
+            for round_id in range(slow_round_id + 1, slow_round_id + 8):
+                self._add_uploads(round_id, "striped", list_all_peers, FAST_JOB_ID)
+                self._add_responses(round_id, list_all_peers, PARTICIPANT_IDS)
+                self._add_save(round_id, PARTICIPANT_IDS, FAST_JOB_ID)
+            self._add_responses(slow_round_id, list_slow_recipients, PARTICIPANT_IDS)
+            self._add_save(slow_round_id, PARTICIPANT_IDS, SLOW_JOB_ID, PARTICIPANT_IDS)

@@ -1,7 +1,6 @@
 """Each test breaks one promise in a correct history, and expects a violation of that promise and of no other."""
 
 import json
-import re
 
 import numpy as np
 import pytest
@@ -15,21 +14,12 @@ from tests.audit.histories import (
     LIFETIME_S,
     PARTICIPANT_IDS,
     HistoryBuilder,
+    assert_violation,
     create_key_id,
     list_all_peers,
 )
 
 ROUND_2 = {"round_id": 2}
-
-
-def assert_violation(history, promise, pattern, other_promises=()):
-    verification = history.verify()
-    assert any(re.match(f"{promise}: .*{pattern}", message) for message in verification.violations), verification
-    violated = {name for name, result in verification.promises.items() if result.status == "violated"}
-    assert violated == {promise, *other_promises}, verification.violations
-    # Summaries find the same, except that a key which differs between two machines is only missing evidence.
-    for name, result in history.verify_summaries().promises.items():
-        assert (result.status == "violated") == (name in violated) or (name, result.status) == ("P2", "incomplete")
 
 
 def list_ring_peers(reach):

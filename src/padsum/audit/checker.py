@@ -11,6 +11,7 @@ from padsum.audit.facts import Facts
 from padsum.audit.files import Files, LocalFiles
 from padsum.audit.findings import Findings, Verification
 from padsum.audit.history import History, find_history
+from padsum.audit.jobs import check_jobs
 from padsum.audit.key_usage import KeyLedger
 from padsum.audit.privacy import check_privacy
 from padsum.audit.saved_rounds import SavedRoundChecker
@@ -40,4 +41,5 @@ def check_rounds(history: History, facts: Facts, files: Files, findings: Finding
     """Run the checks that compare nodes, except those of key IDs."""
     SavedRoundChecker(history, facts, files, findings).check()
     check_privacy(facts, findings)
+    check_jobs(facts, files.replicas, findings)
     return findings.build_verification(history.is_recorded)

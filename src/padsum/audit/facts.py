@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from padsum import events
-from padsum.audit.replicas import SavedRound
+from padsum.audit.replicas import UNNAMED_JOB_ID, SavedRound
 
 MAX_NODE_ID = 9999
 _NODE_BITS = {node_id: 1 << node_id for node_id in range(MAX_NODE_ID + 1)}
@@ -46,22 +46,25 @@ class RoundSummary(msgspec.Struct, array_like=True):
     responders: int
     min_pad_size: int | None
     is_abandoned: bool
+    job_ids: dict[str, str]
 
 
 class FactsSummary(msgspec.Struct):
     rounds: dict[int, RoundSummary]
-    complete_ranges: dict[int, list[tuple[int, int]]]
+    complete_ranges: list[tuple[int, str, int, int]]  # Hospital ID, job ID, and the bounds.
     blob_writers: dict[bytes, int]
     blob_acknowledgers: dict[bytes, int]
     acknowledgers_at_save: list[tuple[SavedRound, int]]
     last_replica_states: dict[int, str]
     version_count: int
+    job_recipients: dict[str, int]
 
 
 @dataclass(slots=True)
 class RoundFacts:
-    """`plans`, `plan_hashes`, `lists` and `saves` map each distinct value to the first source that states it."""
+    """The first five fields map each distinct value to the first source that states it."""
 
+    job_ids: dict[str, str] = field(default_factory=dict)
     plans: dict[events.PlanAccepted, str] = field(default_factory=dict)
     plan_hashes: dict[bytes, str] = field(default_factory=dict)
     lists: dict[tuple[int, ...], str] = field(default_factory=dict)
@@ -84,6 +87,14 @@ class RoundFacts:
     def plan(self) -> events.PlanAccepted | None:
         return next(iter(self.plans), None)
 
+    @property
+    def job_id(self) -> str:
+        return next(iter(self.job_ids), UNNAMED_JOB_ID)
+
+    def add_job_id(self, job_id: str, source: str) -> None:
+        if job_id != UNNAMED_JOB_ID:
+            self.job_ids.setdefault(job_id, source)
+
     def add_list(self, participant_ids: tuple[int, ...], source: str) -> None:
         build_mask(participant_ids)
         self.lists.setdefault(tuple(sorted(participant_ids)), source)
@@ -102,6 +113,7 @@ class RoundFacts:
         return RoundSummary(**fields)
 
     def merge(self, summary: RoundSummary) -> None:
+        self.job_ids = summary.job_ids | self.job_ids
         self.plans = dict(summary.plans) | self.plans
         self.lists = {tuple(list_ids(mask)): source for mask, source in summary.lists} | self.lists
         self.saves = dict(summary.saves) | self.saves
@@ -122,8 +134,11 @@ class RoundFacts:
 @dataclass
 class Facts:
     rounds: defaultdict[int, RoundFacts] = field(default_factory=lambda: defaultdict(RoundFacts))
-    # Hospital ID -> ranges of round IDs for which one process left an unbroken log and went on to a later round.
-    complete_ranges: defaultdict[int, list[range]] = field(default_factory=lambda: defaultdict(list))
+    # Hospital ID and job ID -> ranges of round IDs for which one process left an unbroken log and went on to a later
+    # round of that job.
+    complete_ranges: defaultdict[tuple[int, str], list[range]] = field(default_factory=lambda: defaultdict(list))
+    # Job ID -> the hospitals that a sum or a model of it has reached.
+    job_recipients: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     # Blob digest -> the replicas that recorded its fsync, and those whose acknowledgement a leader recorded.
     blob_writers: defaultdict[bytes, int] = field(default_factory=lambda: defaultdict(int))
     blob_acknowledgers: defaultdict[bytes, int] = field(default_factory=lambda: defaultdict(int))
@@ -135,20 +150,23 @@ class Facts:
     def summarize(self) -> FactsSummary:
         return FactsSummary(
             {round_id: facts.summarize() for round_id, facts in self.rounds.items()},
-            {key: [(item.start, item.stop) for item in ranges] for key, ranges in self.complete_ranges.items()},
+            [(*key, item.start, item.stop) for key, ranges in self.complete_ranges.items() for item in ranges],
             self.blob_writers,
             self.blob_acknowledgers,
             list(self.acknowledgers_at_save.items()),
             self.last_replica_states,
             self.version_count,
+            self.job_recipients,
         )
 
     def merge(self, summary: FactsSummary) -> None:
         """Add the facts of other nodes."""
         for round_id, round_summary in summary.rounds.items():
             self.rounds[round_id].merge(round_summary)
-        for hospital_id, ranges in summary.complete_ranges.items():
-            self.complete_ranges[hospital_id] += [range(*bounds) for bounds in ranges]
+        for hospital_id, job_id, start, stop in summary.complete_ranges:
+            self.complete_ranges[hospital_id, job_id].append(range(start, stop))
+        for job_id, recipients in summary.job_recipients.items():
+            self.job_recipients[job_id] |= recipients
         for digest, writers in summary.blob_writers.items():
             self.blob_writers[digest] |= writers
         for digest, acknowledgers in summary.blob_acknowledgers.items():
@@ -159,4 +177,6 @@ class Facts:
 
     def is_log_complete(self, hospital_id: int, round_id: int) -> bool:
         """Return whether the absence of a hospital's event in this round proves that it did not happen."""
-        return any(round_id in round_ids for round_ids in self.complete_ranges[hospital_id])
+        return any(
+            round_id in round_ids for round_ids in self.complete_ranges[hospital_id, self.rounds[round_id].job_id]
+        )

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from padsum.audit.findings import Findings
 from padsum.audit.history import History
-from padsum.audit.replicas import Replica, SavedRound, parse_aggregate, read_released_index, read_replica
+from padsum.audit.replicas import Replica, SavedRound, parse_aggregate, read_released_indexes, read_replica
 from padsum.audit.updates import UpdateLocation, index_updates, read_update
 
 
@@ -38,8 +38,8 @@ class Files(Protocol):
     def find_copies(self, save: SavedRound) -> Collection[int]:
         """Return the replicas whose copy of the aggregate is intact."""
 
-    def is_released(self, coordinator_id: int, index: int) -> bool:
-        """Return whether a prune may have deleted the blobs of that entry. Call it after `find_copies`."""
+    def get_released_indexes(self, coordinator_id: int) -> Mapping[str, int]:
+        """Return, by job ID, the entry before which a prune may have deleted blobs. Call it after `find_copies`."""
 
     def get_shape(self, save: SavedRound) -> AggregateShape | None:
         """Return None if the aggregate's format is unknown."""
@@ -54,7 +54,7 @@ class LocalFiles:
     def __init__(self, history: History, findings: Findings) -> None:
         self.replicas = {node_id: read_replica(path) for node_id, path in history.replica_directories.items()}
         self.updates: defaultdict[int, dict[int, UpdateLocation]] = defaultdict(dict)
-        self._released_indexes: dict[int, int] = {}
+        self._released_indexes: dict[int, dict[str, int]] = {}
         self._last_aggregate: tuple[bytes, NDArray[np.signedinteger[Any]] | None] = b"", None
         for node, directory, _ in history.logs:
             for round_id, location in index_updates(directory, findings):
@@ -71,12 +71,12 @@ class LocalFiles:
             self._last_aggregate = save.aggregate_digest, parse_aggregate(next(iter(copies.values())))
         return copies.keys()
 
-    def is_released(self, coordinator_id: int, index: int) -> bool:
+    def get_released_indexes(self, coordinator_id: int) -> Mapping[str, int]:
         directory = self.replicas[coordinator_id].directory
         # A running replica, which has that file, may have pruned further since the last call.
         if coordinator_id not in self._released_indexes or (directory / "progress").exists():
-            self._released_indexes[coordinator_id] = read_released_index(directory)
-        return index < self._released_indexes[coordinator_id]
+            self._released_indexes[coordinator_id] = read_released_indexes(directory)
+        return self._released_indexes[coordinator_id]
 
     def read_aggregate(self, save: SavedRound) -> NDArray[np.signedinteger[Any]] | None:
         if self._last_aggregate[0] != save.aggregate_digest and not self.find_copies(save):

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from padsum.errors import ConfigError
 
+UNNAMED_JOB_ID = ""  # Of all events and entries of releases up to 0.4.0.
 LOG_FORMAT_VERSION = 4
 FRAME_HEADER = struct.Struct(">II")  # payload size, CRC-32
 AGGREGATE_HEADER = struct.Struct("<4sBBxx")  # magic, format version, bytes per value
@@ -29,6 +30,17 @@ class SavedRound(NamedTuple):
     model_digest: bytes
 
 
+class LostRounds(NamedTuple):
+    """A forced recovery has given up the rounds with IDs strictly between their job's low ID and `high_id`."""
+
+    low_ids: dict[str, int]
+    default_low_id: int
+    high_id: int
+
+    def contains_round(self, job_id: str, round_id: int) -> bool:
+        return self.low_ids.get(job_id, self.default_low_id) < round_id < self.high_id
+
+
 class _Bitmap(msgspec.Struct):
     bitmap: bytes
 
@@ -36,10 +48,16 @@ class _Bitmap(msgspec.Struct):
         return iter(np.flatnonzero(np.unpackbits(np.frombuffer(self.bitmap, np.uint8), bitorder="little")).tolist())
 
 
+class _JobSummary(msgspec.Struct):
+    cohort_ids: tuple[int, ...] | _Bitmap | None = None
+
+
 class _Body(msgspec.Struct):
     """The fields, of all entry types, that the checks need."""
 
     type: str
+    job_id: str = UNNAMED_JOB_ID
+    summary: _JobSummary | None = None
     round_id: int = 0
     participant_ids: tuple[int, ...] | _Bitmap = ()
     aggregate_digest: bytes = b""
@@ -67,6 +85,7 @@ class _Position(msgspec.Struct):
 class _Progress(msgspec.Struct):
     pruned_index: int = 0
     checkpoint: _Position = msgspec.field(default_factory=_Position)
+    released_indexes: dict[str, int] = {}
 
 
 class _SegmentHeader(msgspec.Struct):
@@ -79,15 +98,17 @@ class Replica:
 
     directory: Path
     commit_index: int = 0
-    # The last round that has ended. Rounds end in order, but a later one may close before this one is saved.
-    last_round_id: int = 0
     entry_checksums: dict[int, int] = field(default_factory=dict)
     saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
+    job_ids: dict[int, str] = field(default_factory=dict)  # By the ID of a saved round.
     final_round_ids: set[int] = field(default_factory=set)  # Each has finished its job.
-    pruned_round_id: int = 0
     reissued_round_ids: set[int] = field(default_factory=set)
-    # A forced recovery has given up the rounds whose IDs lie strictly between the two of a pair.
-    lost_round_bounds: list[tuple[int, int]] = field(default_factory=list)
+    lost_rounds: list[LostRounds] = field(default_factory=list)
+    # By job ID: the last round that has ended, the last one whose aggregate a prune has released, and the cohort,
+    # which is None for the whole roster. A job's rounds end in order, but one may close before the last is saved.
+    last_round_ids: dict[str, int] = field(default_factory=dict)
+    pruned_round_ids: dict[str, int] = field(default_factory=dict)
+    cohorts: dict[str, frozenset[int] | None] = field(default_factory=dict)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the file is missing or its content has another digest."""
@@ -130,49 +151,57 @@ def _list_segments(directory: Path) -> list[Path]:
 
 def read_replica(directory: Path) -> Replica:
     replica = Replica(directory)
-    # The last saved round: at present, and when each model was the current one.
-    saved_round_id, saved_round_ids = 0, dict[bytes, int]()
+    # The last saved round: of each job at present, and of each model's job when that model was the current one.
+    saved_round_ids, model_round_ids = dict[str, int](), {b"": 0}
     for path in _list_segments(directory):
         for record, entry in _read_records(path):
             replica.commit_index = max(replica.commit_index, record.commit_index)
             replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
-            body = entry.body
+            body, job_id = entry.body, entry.body.job_id
             if body.type in ("RoundSaved", "RoundAbandoned"):
-                replica.last_round_id = max(replica.last_round_id, body.round_id)
+                replica.last_round_ids[job_id] = max(replica.last_round_ids.get(job_id, 0), body.round_id)
+            if body.summary is not None:
+                cohort_ids = body.summary.cohort_ids
+                replica.cohorts.setdefault(job_id, None if cohort_ids is None else frozenset(cohort_ids))
             if body.type == "RoundSaved":
                 save = SavedRound(body.round_id, tuple(body.participant_ids), body.aggregate_digest, body.model_digest)
-                replica.saves[save] = entry.index
+                replica.saves[save], replica.job_ids[body.round_id] = entry.index, job_id
                 if body.is_last:
                     replica.final_round_ids.add(body.round_id)
-                saved_round_id = saved_round_ids[body.model_digest] = body.round_id
+                saved_round_ids[job_id] = model_round_ids[body.model_digest] = body.round_id
             elif body.type == "JobChanged":
-                earlier_round_id = saved_round_ids.setdefault(body.model_digest, saved_round_id)
-                if replica.lost_round_bounds and earlier_round_id < saved_round_id < replica.lost_round_bounds[-1][1]:
+                saved_id = saved_round_ids.get(job_id, 0)
+                earlier_id = model_round_ids.setdefault(body.model_digest, saved_id)
+                if earlier_id < saved_id < max(replica.reissued_round_ids, default=0):
                     # The recovery has returned to an earlier model, because the later ones had lost a blob.
-                    replica.lost_round_bounds.append((earlier_round_id, saved_round_id + 1))
+                    replica.lost_rounds.append(LostRounds({job_id: earlier_id}, saved_id, saved_id + 1))
             elif body.type == "AggregatesPruned":
-                replica.pruned_round_id = max(replica.pruned_round_id, body.checkpoint_round_id)
+                pruned_id = replica.pruned_round_ids.get(job_id, 0)
+                replica.pruned_round_ids[job_id] = max(pruned_id, body.checkpoint_round_id)
             elif body.type == "LogRecovered" and body.is_forced:
                 replica.reissued_round_ids.add(body.round_id_floor)
-                replica.lost_round_bounds.append((saved_round_id, body.round_id_floor))
+                replica.lost_rounds.append(LostRounds(dict(saved_round_ids), 0, body.round_id_floor))
     return replica
 
 
-def read_released_index(directory: Path) -> int:
-    """Return the entry before which a prune may have deleted blobs, also one that the log's files do not have yet.
+def read_released_indexes(directory: Path) -> dict[str, int]:
+    """Return, by job ID, the entry before which a prune may have deleted blobs, even one that the log's files lack.
 
-    A replica records that in `progress` before it deletes. Without that file, the bound is the last checkpoint in
-    `blobs/`, since a prune keeps its own. A blob that the log does not name may be a later checkpoint.
+    A replica records that in `progress` before it deletes. Without that file, the bound is the job's last checkpoint
+    in `blobs/`, since a prune keeps its own. A blob that the log does not name may be a later checkpoint of any job.
     """
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         for payload in _split_frames((directory / "progress").read_bytes()):
             progress = msgspec.msgpack.decode(payload, type=_Progress)
-            return max(progress.pruned_index, progress.checkpoint.index)
-    indexes: dict[str, int] = {}
+            return progress.released_indexes or {UNNAMED_JOB_ID: max(progress.pruned_index, progress.checkpoint.index)}
+    blob_names = {path.name for path in directory.glob("blobs/*/*")}
+    unknown_names, indexes = set(blob_names), dict[str, int]()
     for path in _list_segments(directory):
         for _, entry in _read_records(path):
-            indexes |= {entry.body.aggregate_digest.hex(): 0, entry.body.model_digest.hex(): entry.index}
-    return max((indexes.get(path.name, sys.maxsize) for path in directory.glob("blobs/*/*")), default=0)
+            body = entry.body
+            unknown_names -= {body.aggregate_digest.hex(), body.model_digest.hex()}
+            indexes[body.job_id] = entry.index if body.model_digest.hex() in blob_names else indexes.get(body.job_id, 0)
+    return dict.fromkeys(indexes, sys.maxsize) if unknown_names else indexes
 
 
 def parse_aggregate(data: bytes) -> NDArray[np.signedinteger[Any]] | None:

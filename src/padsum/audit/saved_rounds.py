@@ -1,6 +1,7 @@
 """P3 and P5, and the parts of P4 and P7 that need the saved rounds: compares events, updates and replicas' files."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
 from itertools import combinations
 
@@ -19,7 +20,8 @@ CAUGHT_UP_STATES = frozenset({"follower", "leader"})
 
 def _is_replaced(replica: Replica, other: Replica) -> bool:
     """Return whether `replica` has missed a later forced recovery of `other`, and so keeps a log that was given up."""
-    return max(other.reissued_round_ids, default=0) > max([replica.last_round_id, *replica.reissued_round_ids])
+    last_round_id = max([0, *replica.last_round_ids.values(), *replica.reissued_round_ids])
+    return max(other.reissued_round_ids, default=0) > last_round_id
 
 
 class SavedRoundChecker:
@@ -35,18 +37,22 @@ class SavedRoundChecker:
         known_ids.update(*map(list_ids, set(facts.blob_acknowledgers.values())))
         self._replica_count = history.replica_count or max(MIN_REPLICA_COUNT, len(known_ids))
         self._majority = self._replica_count // 2 + 1
-        self._pruned_round_id = max((replica.pruned_round_id for replica in self._replicas.values()), default=0)
-        self._lost_bounds = {bounds for replica in self._replicas.values() for bounds in replica.lost_round_bounds}
+        self._pruned_round_ids: defaultdict[str, int] = defaultdict(int)
+        self._lost_rounds = [lost for replica in self._replicas.values() for lost in replica.lost_rounds]
         self._summed_count = self._lost_count = 0
         for coordinator_id, replica in self._replicas.items():
             self._add_logged_saves(coordinator_id, replica)
+            for job_id, round_id in replica.pruned_round_ids.items():
+                self._pruned_round_ids[job_id] = max(self._pruned_round_ids[job_id], round_id)
 
     def _add_logged_saves(self, coordinator_id: int, replica: Replica) -> None:
+        source = f"the round log of coordinator-{coordinator_id}"
         for save, index in replica.saves.items():
             round_facts = self._facts.rounds[save.round_id]
             if index <= replica.commit_index or save.model_digest in round_facts.shown_digests:
+                round_facts.add_job_id(replica.job_ids[save.round_id], source)
                 try:
-                    round_facts.add_save(save, f"the round log of coordinator-{coordinator_id}")
+                    round_facts.add_save(save, source)
                 except MalformedEventError as error:
                     raise ConfigError(f"{replica.directory}: entry index={index}: {error}") from None
 
@@ -76,15 +82,18 @@ class SavedRoundChecker:
         self._report_limits()
 
     def _is_given_up(self, round_id: int) -> bool:
-        return any(low_id < round_id < high_id for low_id, high_id in self._lost_bounds)
+        return any(lost.contains_round(self._facts.rounds[round_id].job_id, round_id) for lost in self._lost_rounds)
+
+    def _is_pruned(self, round_id: int) -> bool:
+        return round_id <= self._pruned_round_ids[self._facts.rounds[round_id].job_id]
 
     def _report_limits(self) -> None:
         if self._lost_count:
             self._findings.add_limit("P3", f"an operator gave up {self._lost_count} saved rounds with `padsum recover`")
         if not self._history.is_recorded:
             self._findings.add_limit("P5", "audit logs hold no updates; only `padsum bench` records them")
-        if self._pruned_round_id:
-            self._findings.add_limit("P3", f"the aggregates up to round_id={self._pruned_round_id} were pruned")
+        if pruned_round_id := max(self._pruned_round_ids.values(), default=0):
+            self._findings.add_limit("P3", f"the aggregates up to round_id={pruned_round_id} were pruned")
         if self._history.replica_count is None:
             self._findings.add_limit(
                 "P3", f"no coordinator's node.toml was found; assuming {self._replica_count} replicas"
@@ -152,7 +161,7 @@ class SavedRoundChecker:
         holders = build_mask(
             node_id
             for node_id, replica in self._replicas.items()
-            if save in replica.saves and (node_id in copy_ids or save.round_id <= self._pruned_round_id)
+            if save in replica.saves and (node_id in copy_ids or self._is_pruned(save.round_id))
         )
         writers = self._facts.blob_writers[save.aggregate_digest]
         former_holders = writers | self._facts.blob_acknowledgers[save.aggregate_digest]
@@ -171,18 +180,22 @@ class SavedRoundChecker:
 
     def _may_have_pruned(self, coordinator_id: int, save: SavedRound) -> bool:
         """A live replica's blobs are read, or were copied, after its log, which may so lack a prune."""
-        index = self._replicas[coordinator_id].saves.get(save)
-        if self._history.is_recorded or index is None or save.round_id <= self._pruned_round_id:
+        replica = self._replicas[coordinator_id]
+        if self._history.is_recorded or save not in replica.saves or self._is_pruned(save.round_id):
             return False
-        return self._files.is_released(coordinator_id, index)
+        released_indexes = self._files.get_released_indexes(coordinator_id)
+        return replica.saves[save] < released_indexes.get(replica.job_ids[save.round_id], 0)
 
     def _count_current_replicas(self, round_id: int, witnesses: int, excluded_ids: Collection[int] = ()) -> int:
         """Count the replicas whose files were read after the round. Those in `witnesses` have evidence of the round.
 
         A live deployment's replicas are read, or were copied, at different times.
         """
+        job_id = self._facts.rounds[round_id].job_id
         return sum(
-            self._history.is_recorded or replica.last_round_id > round_id or bool(witnesses >> node_id & 1)
+            self._history.is_recorded
+            or replica.last_round_ids.get(job_id, 0) > round_id
+            or bool(witnesses >> node_id & 1)
             for node_id, replica in self._replicas.items()
             if node_id not in excluded_ids
         )

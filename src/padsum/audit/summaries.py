@@ -24,12 +24,13 @@ from padsum.audit.findings import Findings, FindingsSummary, Verification
 from padsum.audit.history import History, Node, NodeLog, find_history
 from padsum.audit.key_totals import KeyTotal, KeyTotals, TotalingLedger, check_delivered_keys
 from padsum.audit.key_usage import report_key_uses
-from padsum.audit.replicas import Replica, SavedRound, read_released_index
+from padsum.audit.replicas import UNNAMED_JOB_ID, LostRounds, Replica, SavedRound, read_released_indexes
 from padsum.audit.scanning import scan_logs
 from padsum.audit.updates import read_update
 from padsum.errors import ConfigError, check_format_version
+from padsum.legacy.audit_summary import upgrade_summary
 
-SUMMARY_FORMAT_VERSION = 1
+SUMMARY_FORMAT_VERSION = 2
 
 
 class _Update(NamedTuple):
@@ -53,11 +54,13 @@ class _Replica(msgspec.Struct):
 
     saves: list[tuple[SavedRound, int]]
     commit_index: int
-    last_round_id: int
     entry_checksums: dict[int, int]
-    pruned_round_id: int
+    job_ids: dict[int, str]
     reissued_round_ids: set[int]
-    lost_round_bounds: list[tuple[int, int]] = []
+    lost_rounds: list[LostRounds]
+    last_round_ids: dict[str, int]
+    pruned_round_ids: dict[str, int]
+    cohorts: dict[str, frozenset[int] | None]
 
 
 class _Versioned(msgspec.Struct):
@@ -76,9 +79,8 @@ class _Summary(_Versioned):
     replicas: dict[int, _Replica]
     aggregates: list[_Aggregate]
     updates: list[_Update]
-    # Releases up to 0.3.0 have written neither. The first is by coordinator ID.
-    released_indexes: dict[int, int] = {}
-    delivered_key_hashes: bytes | None = None
+    released_indexes: dict[int, dict[str, int]]  # By coordinator ID and job ID.
+    delivered_key_hashes: bytes | None
 
 
 @lru_cache(maxsize=4)
@@ -132,7 +134,7 @@ def write_summary(path: Path, *directories: Path) -> None:
             for round_id, locations in files.updates.items()
             for hospital_id, location in locations.items()
         ],
-        {key: read_released_index(replica.directory) for key, replica in files.replicas.items()},
+        {key: read_released_indexes(replica.directory) for key, replica in files.replicas.items()},
         bytes(ledger.delivered_key_hashes),
     )
     path.write_bytes(lzma.compress(msgspec.json.encode(summary), preset=2))
@@ -142,9 +144,12 @@ def _read_summary(path: Path) -> _Summary:
     try:
         content = lzma.decompress(path.read_bytes())
         version = msgspec.json.decode(content, type=_Versioned).format_version
+        if version == 1:
+            upgrade_summary(fields := msgspec.json.decode(content), UNNAMED_JOB_ID)
+            return msgspec.convert(fields, _Summary, str_keys=True)
         check_format_version(path, version, SUMMARY_FORMAT_VERSION, ConfigError)
         return msgspec.json.decode(content, type=_Summary)
-    except (OSError, lzma.LZMAError, msgspec.DecodeError) as error:
+    except (OSError, lzma.LZMAError, msgspec.DecodeError, LookupError, TypeError, AttributeError) as error:
         raise ConfigError(f"{path} is not the output of `padsum verify --summarize`: {error}") from None
 
 
@@ -154,7 +159,7 @@ class _SummarizedFiles:
         self._aggregates: dict[bytes, _Aggregate] = {}
         self._copies: defaultdict[bytes, set[int]] = defaultdict(set)
         self._updates: defaultdict[int, dict[int, _Update]] = defaultdict(dict)
-        self._released_indexes: dict[int, int] = {}
+        self._released_indexes: dict[int, dict[str, int]] = {}
         for path, summary in summaries.items():
             self._released_indexes |= summary.released_indexes
             for key, replica in summary.replicas.items():
@@ -176,8 +181,8 @@ class _SummarizedFiles:
     def find_copies(self, save: SavedRound) -> Collection[int]:
         return self._copies[save.aggregate_digest]
 
-    def is_released(self, coordinator_id: int, index: int) -> bool:
-        return index < self._released_indexes.get(coordinator_id, 0)
+    def get_released_indexes(self, coordinator_id: int) -> Mapping[str, int]:
+        return self._released_indexes.get(coordinator_id, {})
 
     def get_shape(self, save: SavedRound) -> AggregateShape | None:
         return self._aggregates[save.aggregate_digest].shape

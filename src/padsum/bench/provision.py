@@ -18,13 +18,13 @@ from padsum.config.federation import (
     KeyServerSpec,
     parse_federation,
 )
-from padsum.config.toml import Table, build_table, merge_tables
+from padsum.config.toml import Table, build_table, convert_table, merge_tables
 from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset, read_manifest
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.preparation import assume_views, prepare_dataset
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
-from padsum.learning.job import create_vector_job
+from padsum.learning.job import JobSpec, create_vector_job
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 
