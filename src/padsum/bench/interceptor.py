@@ -21,7 +21,8 @@ from padsum.transport.tls import Address, Identity
 # arrived. A hospital that receives no manifests drops out this long, plus a round trip, after its upload.
 UPLOAD_DELIVERY_S = 0.25
 _PHASES_AFTER_CLOSE = ("during_unmask", "after_confirm")
-MAX_TRACKED_ROUND_COUNT = 16
+MAX_TRACKED_ROUND_COUNT = 16  # Of each job.
+_SAVE_MESSAGE_TYPES = (messages.Publish, messages.LogHead)
 
 
 @dataclass
@@ -101,24 +102,25 @@ class Interceptor:
     def filter_incoming(self, frame: bytes) -> bool:
         """Return whether the hospital may receive `frame`."""
         header = _decode_header(frame)
+        if self._scenario.jobs and header.is_a(messages.SessionAccepted):
+            self._report_ready()  # No job has started yet, so there is no update to wait for.
         round_id = header.round_id
         if header.plan is not None:
             round_id = header.plan.round_id
             if round_id not in self._rounds and round_id not in self._dropped_round_ids:
                 self._start_round(header.plan)
-        if header.is_a(messages.Publish) and header.entry is not None:
+        if header.is_a(*_SAVE_MESSAGE_TYPES) and header.entry is not None:
             round_id = header.entry.body.round_id
         if round_id in self._rounds and self._is_triggered_by_incoming(self._rounds[round_id], header, frame):
             self._apply_dropout(self._rounds[round_id])
         # The end of a round is not participation in it.
-        return round_id not in self._dropped_round_ids or header.is_a(round_messages.Abandon, messages.Publish)
+        return round_id not in self._dropped_round_ids or header.is_a(round_messages.Abandon, *_SAVE_MESSAGE_TYPES)
 
     def filter_outgoing(self, frame: bytes) -> bytes | None:
         """Return what the hospital sends for `frame`, if anything."""
         header = _decode_header(frame)
-        if header.is_ready and self._on_ready is not None:
-            self._on_ready()
-            self._on_ready = None
+        if header.is_ready:
+            self._report_ready()
         if header.round_id in self._dropped_round_ids:
             return None
         if header.round_id not in self._rounds:
@@ -131,6 +133,11 @@ class Interceptor:
             if isinstance(message, round_messages.Upload | round_messages.Response):
                 return messages.encode_message(self._corruptor.corrupt_message(message))
         return frame
+
+    def _report_ready(self) -> None:
+        if self._on_ready is not None:
+            self._on_ready()
+            self._on_ready = None
 
     def _may_send(self, round_: _Round, header: _Header) -> bool:
         """Apply the round's dropout if this message triggers it."""
@@ -155,8 +162,9 @@ class Interceptor:
     def _start_round(self, plan: RoundPlan) -> None:
         dropout = draw_dropouts(self._scenario, plan.round_id, plan.layout.member_ids).get(self._hospital_id)
         self._rounds[plan.round_id] = _Round(plan, dropout)
-        if len(self._rounds) > MAX_TRACKED_ROUND_COUNT:
-            oldest_round_id = min(self._rounds)
+        round_ids = [round_id for round_id, round_ in self._rounds.items() if round_.plan.job_id == plan.job_id]
+        if len(round_ids) > MAX_TRACKED_ROUND_COUNT:
+            oldest_round_id = min(round_ids)
             self._rounds.pop(oldest_round_id).clear_dropout()
             self._dropped_round_ids.discard(oldest_round_id)
 
@@ -164,7 +172,7 @@ class Interceptor:
         if round_.dropout is None:
             return False
         # A hospital that holds no pads sends no message after Close, and may receive none until Publish.
-        if round_.dropout.phase == "before_key_fetch" or header.is_a(messages.Publish):
+        if round_.dropout.phase == "before_key_fetch" or header.is_a(*_SAVE_MESSAGE_TYPES):
             return True
         if header.is_a(round_messages.Abandon):
             round_.clear_dropout()

@@ -13,7 +13,6 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.learning.job import JobSpec
 from padsum.operations.client import OperatorClient
 from padsum.operations.jobs import start_job
-from padsum.protocol.log import JobSchedule
 
 RETRY_DELAY_S = 0.5
 UNFINISHED_STATUSES = ("queued", "running", "paused")
@@ -79,8 +78,7 @@ class JobDriver:
 
         if is_retry and (info := await self._find_job(job.name)) and info.job_id:
             return info.job_id
-        schedule = JobSchedule(job.interval_s, job.weight)
-        return (await start_job(self._client, spec, None, show_warning, schedule=schedule)).job_id
+        return (await start_job(self._client, spec, None, show_warning)).job_id
 
     async def _stop_job(self, job: ScenarioJob, job_id: str) -> None:
         try:
