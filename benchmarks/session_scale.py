@@ -55,8 +55,16 @@ def main():
     state = create_state(options)
     histories = {job_id: ModelHistory(JobModel(job_id=job_id)) for job_id in state.jobs}
     requests = {job_id: messages.Subscribe(job_id, 1, item.model.digest) for job_id, item in histories.items()}
+    costs_digest = messages.compute_costs_digest(state.privacy_costs.jobs)
     hellos = [
-        messages.Hello(1, bytes(16), True, 1, tuple(requests[key] for key, job in state.jobs.items() if job.has_member(index)))
+        messages.Hello(
+            1,
+            bytes(16),
+            True,
+            1,
+            tuple(requests[key] for key, job in state.jobs.items() if job.has_member(index)),
+            costs_digest=costs_digest,
+        )
         for index in range(options.hospitals)
     ]
     started_at, sent_bytes = time.process_time(), 0

@@ -121,6 +121,20 @@ def test_hospital_refuses_a_log_that_lacks_its_version_of_any_job():
     assert not hospital.session.is_accepted and "a" in hospital.jobs and script.hosts[0].job_costs == costs
 
 
+def test_new_session_gets_the_costs_of_other_jobs_only_if_it_has_missed_a_change():
+    def reconnect_hospital():
+        script.connect_hospital(0)
+        script.run_until(lambda: script.hospitals[0].session.is_accepted)
+        return script.hospitals[0].acceptance.job_costs.keys()
+
+    script = start_script()
+    script.disconnect_hospital(0)
+    assert reconnect_hospital() == {"0", "a"} and script.hosts[0].job_costs["b"].state == "open"
+    script.disconnect_hospital(0)
+    script.stop_job("b")
+    assert reconnect_hospital() == {"0", "a", "b"} and script.hosts[0].job_costs["b"].state == "closed"
+
+
 def test_evicted_job_keeps_its_durable_version():
     script = start_script()
     script.stop_job("a")

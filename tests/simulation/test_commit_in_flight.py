@@ -17,7 +17,7 @@ PAUSE_S = 12.0
 
 
 def run_sequence(monkeypatch, restart_files=None):
-    """Return the round in flight, and the round IDs in the deposed leader's later JobAccepted messages to hospital 0.
+    """Return the round in flight, and the round IDs in the deposed leader's later SessionAccepted to hospital 0.
 
     `restart_files(files)` returns the disk on which that hospital restarts. With None, it keeps running.
     """
@@ -37,8 +37,8 @@ def run_sequence(monkeypatch, restart_files=None):
                 await asyncio.sleep(2 * PAUSE_S)
 
         def record_acceptance(sender, recipient, message):
-            if message["type"] == "JobAccepted" and (sender.machine, recipient.machine) == (leader, hospital):
-                offered_ids.append(message["version"]["round_id"])
+            if message["type"] == "SessionAccepted" and (sender.machine, recipient.machine) == (leader, hospital):
+                offered_ids.append(message["version_position"][0])
             observe_message(sender, recipient, message)
 
         async def request_model():

@@ -4,13 +4,14 @@ Once a session is accepted, only the order of one job's messages matters. A roun
 """
 
 import math
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
 
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
-from padsum.protocol.costs import JobId, SiteCosts
+from padsum.protocol.costs import JobCosts, JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
@@ -24,6 +25,7 @@ from padsum.protocol.round_messages import (
     PeerIds,
     Text,
 )
+from padsum.protocol.signing import compute_digest
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT_S
 
 NONCE_BYTES = 16
@@ -159,6 +161,7 @@ class Hello(BaseMessage, frozen=True):
     `round_ids` are the hospital's active rounds. `key_lifetime_s` is the longest time that key can have left on
     delivery, at its median link, and `min_key_lifetime_s` at its worst one. `witness_position` is the term and index of
     the entry on its disk. The privacy costs of `former_hospital_ids` are its own. `abstention` covers all jobs.
+    `costs_digest` is `compute_costs_digest` of the costs that this process has received.
     """
 
     term: int
@@ -175,6 +178,7 @@ class Hello(BaseMessage, frozen=True):
     policy: Policy | None = None
     former_hospital_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FORMER_ID_COUNT)] = ()
     abstention: Abstention | None = None
+    costs_digest: Digest = b""
 
 
 class RosterOffer(BaseMessage, frozen=True):
@@ -237,8 +241,9 @@ class SessionAccepted(BaseMessage, frozen=True):
     heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
     attachment_digest: Digest = b""
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
-    # What each job of the log has cost this hospital.
+    # What each job of the log has cost this hospital. Without `has_all_costs`, the others are as in its last session.
     job_costs: dict[JobId, SiteCosts] = msgspec.field(default_factory=dict)
+    has_all_costs: bool = True
 
 
 class JobAccepted(BaseMessage, frozen=True):
@@ -375,6 +380,11 @@ _coordinator_decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgp
 
 # A plan's policy raises ConfigError, and invalid UTF-8 raises a ValueError.
 _DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError)
+
+
+def compute_costs_digest(job_costs: Mapping[str, JobCosts | SiteCosts]) -> bytes:
+    """Hash which jobs exist and how they have ended. The costs of an ended job never change."""
+    return compute_digest(encode_message(sorted((job_id, costs.state) for job_id, costs in job_costs.items())))
 
 
 def decode_hospital_message(frame: bytes) -> HospitalMessage:

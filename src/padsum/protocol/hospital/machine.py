@@ -71,6 +71,7 @@ from padsum.protocol.messages import (
     SiteStatus,
     StockLifetime,
     Witness,
+    compute_costs_digest,
 )
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.protocol.round_messages import (
@@ -314,6 +315,7 @@ class Hospital:
             policy=identity.policy,
             former_hospital_ids=identity.former_hospital_ids,
             abstention=self._host.get_abstention(None),
+            costs_digest=compute_costs_digest(self._job_costs),
         )
         self._effects.append(Send(session.hello, coordinator_id))
 
@@ -396,7 +398,7 @@ class Hospital:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.session.leader_id))
         self._durable.check_log(acceptance.version_position)
         self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
-        self._job_costs = dict(acceptance.job_costs)
+        self._job_costs = ({} if acceptance.has_all_costs else self._job_costs) | acceptance.job_costs
         self._host.synchronize_costs(self._job_costs)
         for job_id in sorted(self.jobs.keys() - acceptance.job_ids):
             self._remove_job(job_id)

@@ -1,17 +1,17 @@
 """Answers Hello and Subscribe messages, a bounded number in each poll."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
-from padsum.protocol.costs import SiteCosts
+from padsum.protocol.costs import PrivacyCosts, SiteCosts
 from padsum.protocol.leader.effects import Effect, Fence, Send, set_job_id
 from padsum.protocol.leader.job import JobCoordinator
 from padsum.protocol.leader.sessions import Session
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.log import Entry, LogState
-from padsum.protocol.messages import JobRemoved, ModelSnapshot, SessionAccepted, Subscribe
+from padsum.protocol.messages import JobRemoved, ModelSnapshot, SessionAccepted, Subscribe, compute_costs_digest
 
-# A restarted hospital is sent whole models. Hundreds of them in one poll would delay the heartbeats by seconds.
+# A restarted hospital is sent whole models and the costs of all jobs. Hundreds in one poll would delay the heartbeats.
 MAX_TRANSFERS_PER_POLL = 4
 # The other answers are short.
 MAX_ANSWERS_PER_POLL = 256
@@ -28,6 +28,7 @@ class Acceptor:
         self._fenced_sessions: list[Session] | None = None
         # Without a job ID, the session itself awaits its answer.
         self._queue: deque[tuple[Session, str | None]] = deque()
+        self._hashed_costs: tuple[PrivacyCosts, bytes] | None = None
 
     @property
     def has_work(self) -> bool:
@@ -61,7 +62,7 @@ class Acceptor:
             if self._sessions.get_session(session.hospital_id) is not session:
                 continue
             answer = self._accept_session(session, state) if job_id is None else self._answer(session, job_id, state)
-            transfer_count += any(isinstance(item, Send) and isinstance(item.message, ModelSnapshot) for item in answer)
+            transfer_count += any(isinstance(item, Send) and _is_transfer(item.message) for item in answer)
             answer_count += len(answer)
             effects += answer
         if self._fenced_sessions is None and self._unconfirmed_sessions:
@@ -76,6 +77,10 @@ class Acceptor:
         def select_entry(entry: Entry | None) -> Entry | None:
             return entry if entry and (entry.term, entry.index) > session.hello.witness_position else None
 
+        job_ids, has_all_costs = (
+            self._list_job_ids(hospital_id, state),
+            session.hello.costs_digest != self._hash_costs(state),
+        )
         acceptance = SessionAccepted(
             version_position=state.version.position,
             signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
@@ -84,10 +89,11 @@ class Acceptor:
             witness_entry=select_entry(state.witness_entry),
             head_entry=select_entry(state.version_entry),
             roster_version=sessions.roster.version,
-            job_ids=tuple(job_id for job_id, job in state.jobs.items() if job_id and job.has_member(hospital_id)),
+            job_ids=job_ids,
             active_round_ids=self._select_active_ids(session, state),
             heartbeat_interval_s=sessions.heartbeat_interval_s,
-            job_costs=self._select_costs(session, state),
+            job_costs=self._select_costs(session, state, state.privacy_costs.jobs if has_all_costs else job_ids),
+            has_all_costs=has_all_costs,
         )
         session.roster_version, session.round_ids = sessions.roster.version, set(acceptance.active_round_ids)
         return Send([hospital_id], acceptance)
@@ -118,11 +124,26 @@ class Acceptor:
                 active_ids |= session.round_ids.intersection(state.jobs[job_id].active_round_ids)
         return tuple(sorted(active_ids))
 
-    def _select_costs(self, session: Session, state: LogState) -> dict[str, SiteCosts]:
-        job_costs = state.privacy_costs.select_site_costs(session.site_ids)
+    def _list_job_ids(self, hospital_id: int, state: LogState) -> tuple[str, ...]:
+        served_ids = [job_id for job_id, job in self._jobs.items() if hospital_id in job.subscriptions.cohort_ids]
+        loading_ids = sorted(filter(None, state.jobs.keys() - self._jobs.keys()))
+        return *served_ids, *(job_id for job_id in loading_ids if state.jobs[job_id].has_member(hospital_id))
+
+    def _hash_costs(self, state: LogState) -> bytes:
+        if self._hashed_costs is None or self._hashed_costs[0] is not state.privacy_costs:
+            self._hashed_costs = state.privacy_costs, compute_costs_digest(state.privacy_costs.jobs)
+        return self._hashed_costs[1]
+
+    def _select_costs(self, session: Session, state: LogState, job_ids: Iterable[str]) -> dict[str, SiteCosts]:
+        logged, site_ids = state.privacy_costs.jobs, session.site_ids
+        job_costs = {job_id: logged[job_id].select_site_costs(site_ids) for job_id in job_ids if job_id in logged}
         for round_ in self._shared.rounds.values():
             # The upload of an earlier process can still be listed after this message.
             if round_.has_unlisted_upload(session.hospital_id):
                 cost = self._jobs[round_.plan.job_id].model.get_round_cost(round_.plan.encoding or b"")
                 job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost)
         return job_costs
+
+
+def _is_transfer(message: object) -> bool:
+    return isinstance(message, ModelSnapshot) or (isinstance(message, SessionAccepted) and message.has_all_costs)
