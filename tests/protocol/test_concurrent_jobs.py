@@ -37,7 +37,7 @@ def test_only_the_order_within_a_job_matters(seed):
 
     script.is_delayed = is_stalled
     for _ in range(3):
-        script.save_rounds(4, "a", "b")
+        script.save_rounds(8, "a", "b")
         script.replace_leader()
     script.check_saved_sums()
     round_ids = list(script.get_bodies(log.RoundSaved))

@@ -157,8 +157,10 @@ class Checker:
             case "Publish":
                 self._end_rounds(sender, message["entry"]["body"]["round_id"])
                 self._check_saved_round(message["entry"])
+            case "SessionAccepted":
+                self._check_fence(recipient, message["version_position"][0])
             case "JobAccepted":
-                self._check_fence(recipient, message["version"]["round_id"])
+                self._check_fence(recipient, message["version"]["round_id"], message["job_id"])
                 self._check_acceptance(sender, recipient, message)
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
@@ -316,9 +318,12 @@ class Checker:
             is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
             self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
 
-    def _check_fence(self, recipient, round_id):
+    def _check_fence(self, recipient, round_id, job_id=None):
         """A restarted hospital's disk may be old, so it may accept any version. No commit in flight is exempt here."""
         saved_id = self._min_acceptance_round_ids.get(recipient, 0)
+        if job_id is not None:
+            saved_ids = (key for key, body in self.saved_rounds.items() if body["job_id"] == job_id and key <= saved_id)
+            saved_id = max(saved_ids, default=0)
         detail = f"{recipient.machine.name} is offered round_id={round_id} for a Hello after round_id={saved_id}"
         self.require(round_id >= saved_id, "P4", detail)
 
@@ -340,6 +345,7 @@ class Checker:
                 round_id
                 for round_id, saved_term in self._saved_terms.items()
                 if saved_term <= term
+                and self.saved_rounds[round_id]["job_id"] == acceptance["job_id"]
                 and (round_id, saved_term) != in_flight
                 and self._saved_times[round_id] < written_at
             ),

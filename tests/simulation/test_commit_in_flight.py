@@ -72,13 +72,8 @@ def run_sequence(monkeypatch, restart_files=None):
     return round_ids[0], offered_ids
 
 
-def test_running_hospital_refuses_the_older_version(monkeypatch):
-    round_id, offered_ids = run_sequence(monkeypatch)
-    assert set(offered_ids) == {round_id - 1}
-
-
-@pytest.mark.parametrize("restart_files", [dict, lambda _: {}], ids=["intact_disk", "empty_disk"])
-def test_restarted_hospital_is_offered_no_version(monkeypatch, restart_files):
+@pytest.mark.parametrize("restart_files", [None, dict, lambda _: {}], ids=["running", "intact_disk", "empty_disk"])
+def test_deposed_leader_offers_no_version(monkeypatch, restart_files):
     _, offered_ids = run_sequence(monkeypatch, restart_files)
     assert offered_ids == []
 

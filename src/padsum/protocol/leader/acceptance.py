@@ -146,4 +146,6 @@ class Acceptor:
 
 
 def _is_transfer(message: object) -> bool:
-    return isinstance(message, ModelSnapshot) or (isinstance(message, SessionAccepted) and message.has_all_costs)
+    if isinstance(message, SessionAccepted):
+        return len(message.job_costs) > MAX_ANSWERS_PER_POLL // MAX_TRANSFERS_PER_POLL
+    return isinstance(message, ModelSnapshot)
