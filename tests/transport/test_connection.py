@@ -92,11 +92,13 @@ async def test_silence_timeout_counts_bytes_and_not_whole_frames(monkeypatch):
 
 def test_closed_connection_is_freed_without_the_cycle_collector():
     connection, _ = open_connection()
-    reference, framing = weakref.ref(connection), connection.framing
+    reference = weakref.ref(connection)
+    connection.pause_writing()
+    connection.send(b"unsent")
     connection.connection_lost(None)
+    assert not connection.has_backlog
     del connection
     assert reference() is None
-    assert not framing.is_receiving
 
 
 def test_peer_that_does_not_read_is_disconnected():
