@@ -1,4 +1,4 @@
-"""Times one hospital's computation over a whole private job, per kind of trainer. It also runs on release 0.2.0.
+"""Times one hospital's computation over a whole private job, per kind of trainer.
 
 `computed_s` includes the start of the trainer's processes. `reported_s` adds the delays that hide the duration.
 """
@@ -21,6 +21,7 @@ from padsum.learning.model import create_model
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.settings import LearningSettings
+from padsum.learning.site import LearningSite
 from padsum.masking.policy import create_policy
 from padsum.protocol.model import RoundSummary
 
@@ -68,12 +69,14 @@ def time_job(name, dataset, round_count):
         with open_plugin(job, trainer) as plugin:
             job, parameters = prepare_job(job, plugin)
     model, durations_s, reported_s = create_model(job, parameters), defaultdict(list), 0.0
-    with closing(Contributor(LearningSettings(trainer=trainer), create_policy(40), None, 0, dataset)) as contributor:
+    site = LearningSite(LearningSettings(trainer=trainer), create_policy(40), None, 0, {job.dataset: dataset})
+    contributor = Contributor(site)
+    with closing(site):
         while not model.is_finished:
             started_at = time.perf_counter()
             contribution = contributor.compute(model)
             durations_s[model.progress.kind].append(duration_s := time.perf_counter() - started_at)
-            reported_s += getattr(contributor, "choose_duration", lambda _, value: value)(contribution, duration_s)
+            reported_s += contributor.choose_duration(contribution, duration_s)
             round_id, total = model.round_count + 1, contributor.encode(contribution, model).astype(np.int32)
             model = model.apply_aggregate(total, RoundSummary(round_id, 14, round_id))
     medians = " ".join(f"{kind}_ms={1000 * statistics.median(durations_s[kind]):.1f}" for kind in sorted(durations_s))

@@ -30,7 +30,7 @@ def check_selection(selection, job_selection):
     job = msgspec.convert(table | get_job_fields(job_dataset), JobSpec)
     printed_fields = tomllib.loads(describe_dataset(job_dataset).partition("\n\n")[0])
     assert msgspec.convert(table | printed_fields, JobSpec) == job
-    check_compatibility(job, LearningSettings(), dataset, None)
+    check_compatibility(job, LearningSettings().privacy, [job.trainer], dataset, None)
 
 
 @pytest.mark.parametrize(("view", "job_view"), [("lateral", "pa"), ("frontal", "lateral"), ("ap", "pa")])

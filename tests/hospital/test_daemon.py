@@ -8,7 +8,8 @@ from unittest import mock
 import pytest
 
 from padsum.clock import get_monotonic_time
-from padsum.hospital.daemon import HospitalEnvironment, run_hospital
+from padsum.hospital.daemon import run_hospital
+from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
 from padsum.hospital.site import Site
 from padsum.protocol.hospital.effects import Send, VoidPads
@@ -81,7 +82,6 @@ async def peer(config, monkeypatch):
         run_hospital(
             config,
             connect=peer.connect,
-            contributor=mock.Mock(import_id="", former_hospital_ids=(), local_problems={}),
             environment=environment,
         )
     )
@@ -96,7 +96,7 @@ def run_at_phase(phase, peer, monkeypatch, action):
     if phase == "before the record":
         action()
     elif phase == "during the fsync":
-        plant_wrappers(monkeypatch, {"hospital.site.sync_records": lambda _, *arguments: action()})
+        plant_wrappers(monkeypatch, {"hospital.sent_recorder.sync_records": lambda _, *arguments: action()})
     else:
         peer.on_write = action
 

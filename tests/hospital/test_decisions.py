@@ -46,7 +46,7 @@ def test_site_sends_nothing_while_its_bundle_is_unavailable(config, decision):
     site, directory = Site(config), config.bundle_directory
     abstention, unmounted_directory = read_abstention(site), directory.rename(directory.with_name("unmounted"))
     directory.mkdir()
-    assert read_abstention(site) == ("left" if decision == "left" else "paused")
+    assert read_abstention(site) == (decision if decision in ("left", "refused") else "paused")
     unmounted_directory.replace(directory)
     assert read_abstention(site) == abstention
 
@@ -70,7 +70,7 @@ def test_stopped_site_that_loses_its_decisions_does_not_start_until_it_decides_a
     with pytest.raises(ConfigError, match="has vanished"):
         Site(config)
     record_decision(config, "refused")
-    assert read_abstention(Site(config)) == "paused"
+    assert Site(config).get_abstention(None) == "paused"
     set_state(config, "active")
     assert read_abstention(Site(config)) == "refused"
 
@@ -91,7 +91,7 @@ def test_running_site_keeps_an_edited_approval_setting_that_vanishes(config):
     (path := config.bundle_directory / SETTINGS_FILE_NAME).write_text("require_approval = true")
     assert read_abstention(site) == "awaiting approval"
     path.unlink()
-    assert read_abstention(site) == "paused"
+    assert (read_abstention(site), site.get_abstention(None)) == ("awaiting approval", "paused")
 
 
 @pytest.mark.parametrize(

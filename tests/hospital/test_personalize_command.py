@@ -1,5 +1,5 @@
 from padsum.datasets.writer import save_dataset
-from padsum.hospital.model_store import write_model
+from padsum.hospital.model_store import ModelStore
 from padsum.learning.model import create_model
 from padsum.learning.weights import load_weights
 from tests.support.cluster import run_padsum
@@ -12,9 +12,9 @@ def test_command_prints_three_aucs_and_changes_nothing_in_the_bundle(config, tmp
     path = bundle_directory / "node.toml"
     path.write_text(path.read_text().replace("[learning]\n", f'[learning]\ndata = "{directory / "dataset"}"\n'))
     command = "site", "personalize", bundle_directory, "-o", directory / "adapted.safetensors"
-    write_model(config.data_directory, create_model(build_job(backbone="other")))
+    ModelStore(config.data_directory).write_model(create_model(build_job(backbone="other")))
     assert "job.backbone='other' differs" in run_padsum(*command, expected_exit_code=1).stderr
-    write_model(config.data_directory, create_model(build_job(name="study")))
+    ModelStore(config.data_directory).write_model(create_model(build_job(name="study")))
     expected_paths = set(bundle_directory.rglob("*"))
 
     federated_auc, local_auc, adapted_auc = map(float, run_padsum(*command).stdout.splitlines()[2].split()[:3])

@@ -1,3 +1,4 @@
+import asyncio
 import dataclasses
 import shutil
 from unittest import mock
@@ -11,7 +12,7 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.consent import find_abstention
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_totals
 from padsum.hospital.site import Site
-from padsum.hospital.state import write_state
+from padsum.hospital.state import StateWriter
 from padsum.hospital.status import DaemonStatus, build_site_status
 from padsum.hospital.status_text import format_site_status
 from padsum.learning.job import PrivacySettings
@@ -40,7 +41,7 @@ def test_bundle_without_limits_file_is_held_to_the_defaults(config):
 
 
 def test_upgraded_site_with_weak_limits_needs_an_approval_for_each_job(config):
-    write_state(config.data_directory, DurableState())
+    StateWriter(config.data_directory).write_state(DurableState())
     config = edit_config(config, "epsilon = 8.0", "epsilon = 9.0")
     assert "epsilon = 9.0" in check_limits(config)
     pin_limits(config)
@@ -79,17 +80,17 @@ def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name, c
 
 @pytest.mark.parametrize("tail", [b'[1,17.5,"upd', bytes(20_000)], ids=["torn", "zeros"])
 def test_record_continues_after_an_interrupted_write(config, tail):
-    Site(config).record_message(0, Upload(1, None, b""), bytes(10))
+    Site(config).sent.record_message(0, Upload(1, None, b""), bytes(10))
     with (config.data_directory / SENT_LOG_FILE_NAME).open("ab") as file:
         file.write(tail)
-    Site(config).record_message(0, Upload(2, None, b""), bytes(5))
+    Site(config).sent.record_message(0, Upload(2, None, b""), bytes(5))
     assert [record and record.round_id for record in iterate_records(config.data_directory)] == [1, None, 2]
     totals = read_totals(config.data_directory)
     assert (totals.update_count, totals.sent_bytes) == (2, 15)
 
 
 def test_flipped_bit_changes_no_record(config):
-    Site(config).record_message(0, Upload(1, None, b""), bytes(10))
+    Site(config).sent.record_message(0, Upload(1, None, b""), bytes(10))
     [record] = iterate_records(config.data_directory)
     for _ in iterate_bit_flips(config.data_directory / SENT_LOG_FILE_NAME):
         assert all(item in (record, None) for item in iterate_records(config.data_directory))
@@ -104,12 +105,12 @@ def test_record_of_another_version_is_refused(config):
 def test_update_is_not_sent_without_its_record(config):
     site = Site(config)
     shutil.rmtree(config.data_directory)
-    assert not site.record_message(0, Upload(1, None, b""), b"frame")
+    assert not site.sent.record_message(0, Upload(1, None, b""), b"frame")
     with pytest.raises(OSError):
-        site.check_record()
+        site.sent.check_record()
     config.data_directory.mkdir()
-    site.check_record()
-    assert site.record_message(0, Upload(2, None, b""), b"frame")
+    site.sent.check_record()
+    assert site.sent.record_message(0, Upload(2, None, b""), b"frame")
     assert [record.totals.update_count for record in iterate_records(config.data_directory)] == [1]
 
 
@@ -143,7 +144,7 @@ def test_environment_selects_the_proxy(monkeypatch, host, is_proxied):
 
 def send_updates(site, *round_ids):
     for round_id in round_ids:
-        site.record_message(0, Upload(round_id, None, b""), b"frame")
+        site.sent.record_message(0, Upload(round_id, None, b""), b"frame")
 
 
 def build_acceptance(*included_round_ids):
@@ -156,15 +157,15 @@ def list_saved_ids(config):
 
 def test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds(config):
     send_updates(Site(config), 1, 2)
-    Site(config).record_inclusion(0, build_acceptance(1))
+    Site(config).sent.record_inclusion(0, build_acceptance(1))
     assert list_saved_ids(config) == [1]
 
 
 def test_saved_round_is_recorded_once_the_disk_has_room(config):
     send_updates(site := Site(config), 1)
-    with mock.patch("padsum.hospital.site.append_record", side_effect=OSError):
-        site.record_inclusion(0, build_acceptance(1))
-    site.record_inclusion(0, Beacon(1))
+    with mock.patch("padsum.hospital.sent_recorder.append_record", side_effect=OSError):
+        site.sent.record_inclusion(0, build_acceptance(1))
+    site.sent.record_inclusion(0, Beacon(1))
     assert list_saved_ids(config) == [1]
 
 
@@ -172,8 +173,27 @@ def test_every_round_that_was_saved_while_the_site_was_down_is_recorded(config):
     send_updates(Site(config), 2, 3, 4)
     # Round 1 was sent from a disk that has been replaced, and round 3 was saved without this site.
     acceptance = build_acceptance(1, 2, 4)
-    Site(config).record_inclusion(0, acceptance)
+    Site(config).sent.record_inclusion(0, acceptance)
     assert list_saved_ids(config) == [2, 4]
+
+
+def test_slow_jobs_round_is_recorded_after_a_fast_jobs_later_ones_and_a_restart(config):
+    sent = Site(config).sent
+    sent.record_message(0, Upload(1, None, b""), b"frame", "a", 3)
+    for round_id in range(2, 100):
+        sent.record_message(0, Upload(round_id, None, b""), b"frame", "b", 0)
+        sent.record_inclusion(0, build_acceptance(round_id))
+    for round_id in (1, 99, 1):
+        Site(config).sent.record_inclusion(0, build_acceptance(round_id))
+    *_, last = iterate_records(config.data_directory)
+    assert (last.kind, last.round_id, last.job_id, last.revision, last.totals.saved_count) == ("saved", 1, "a", 3, 99)
+
+
+async def test_records_that_are_due_together_share_one_fsync(config):
+    send_updates(site := Site(config), *range(32))
+    with mock.patch("padsum.hospital.sent_recorder.sync_records") as sync_records:
+        assert all(await asyncio.gather(*(site.sent.sync_record() for _ in range(32))))
+    assert sync_records.call_count == 1
 
 
 def test_doctor_refuses_a_data_set_without_a_label_policy(config):

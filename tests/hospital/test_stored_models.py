@@ -12,7 +12,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
-from padsum.hospital.model_store import list_model_paths, read_model, write_model
+from padsum.hospital.model_store import ModelStore, list_model_paths, read_model
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model, sign_update
@@ -52,13 +52,18 @@ def fill_disk(function_name):
     )
 
 
+def replace_job(site, model, acceptance=ACCEPTANCE):
+    site.retain_jobs({model.job_id})
+    site.observe_model(model, acceptance)
+
+
 @contextlib.asynccontextmanager
 async def run_site(config, *models, roster=ROSTER):
     """Yield a running site that has observed `models`."""
     site = Site(config)
     site.set_trust((AUTHORITY.certificate, roster))
     for model in models:
-        site.observe_model(model, ACCEPTANCE)
+        replace_job(site, model)
     task = asyncio.create_task(site.run(DaemonStatus, mock.AsyncMock(return_value=())))
     try:
         await wait_until_async(lambda: site._metrics_port)
@@ -77,7 +82,7 @@ async def test_status_shows_only_a_version_that_is_on_disk(config):
         await asyncio.to_thread(flush_daemon, config)
         while not model.progress.round_count:
             site.observe_model(model := advance_model(model), ACCEPTANCE)
-        with fill_disk("write_model"):
+        with fill_disk("ModelStore.write_model"):
             status = await asyncio.to_thread(read_site_status, config)
         assert status.job.round_count == 0 and "cannot store the model" in status.problems[0]
 
@@ -106,8 +111,8 @@ async def test_last_version_is_stored_although_it_closely_follows_a_store(config
 async def test_refusal_names_the_current_job_although_its_model_has_no_room(config):
     async with run_site(config, create_job(1)) as site:
         await asyncio.to_thread(flush_daemon, config)
-        with fill_disk("write_model"):
-            site.observe_model(model := create_job(2), ACCEPTANCE)
+        with fill_disk("ModelStore.write_model"):
+            replace_job(site, model := create_job(2))
             await asyncio.to_thread(decide_job, config, None)
             site.consent.reload_changed_files()
             assert site.get_abstention(model) == "refused"
@@ -131,7 +136,7 @@ async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier
 @pytest.mark.parametrize("expected_status", ["running", "paused", "stopped"])
 async def test_job_list_has_the_operators_status(config, expected_status):
     async with run_site(config, create_job(1)) as site:
-        site.observe_model(create_job(2), replace(ACCEPTANCE, status=expected_status))
+        replace_job(site, create_job(2), replace(ACCEPTANCE, status=expected_status))
     assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended", expected_status]
 
 
@@ -173,7 +178,7 @@ async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_aft
     async with run_site(config, create_job(1)) as site:
         set_state(config, "left")
         site.consent.reload_changed_files()
-        site.observe_model(model := create_job(2), ACCEPTANCE)
+        replace_job(site, model := create_job(2))
         await asyncio.to_thread(decide_job, config, None)
         assert (await read_progress(config)).job.name == "job1"
         set_state(config, "active", rejoins=True)
@@ -215,14 +220,14 @@ async def test_recovery_to_an_earlier_version_keeps_the_finished_model(config):
 
 def test_model_that_is_unreadable_or_undecodable_is_not_overwritten(tmp_path):
     first, second, *_ = create_versions(create_job(1))
-    write_model(tmp_path, first)
+    ModelStore(tmp_path).write_model(first)
     [path] = list_model_paths(tmp_path).values()
     with fail_reads("*.model"), pytest.raises(OSError, match="Input/output error"):
-        write_model(tmp_path, second)
+        ModelStore(tmp_path).write_model(second)
     assert read_model(path) == first.serialize()
     path.write_bytes(damaged_data := path.read_bytes()[:-1])
 
-    write_model(tmp_path, second)
+    ModelStore(tmp_path).write_model(second)
 
     assert (read_model(path), path.with_suffix(".replaced").read_bytes()) == (second.serialize(), damaged_data)
 

@@ -30,7 +30,7 @@ SIGNER = create_operator_signer()
 @pytest.fixture
 def contributor():
     contributor = build_contributor()
-    contributor.set_trust(AUTHORITY.certificate, Roster("test", 1, (), (), 0))
+    contributor.site.set_trust(AUTHORITY.certificate, Roster("test", 1, (), (), 0))
     return contributor
 
 

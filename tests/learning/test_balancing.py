@@ -64,7 +64,7 @@ def test_hospital_scales_its_upload_by_the_plans_minimum():
     model, weights = advance_to(create_model(build_job(privacy=PrivacySettings(epsilon=400))), "test"), []
     for honest_count in (10, 26):
         contributor = build_contributor(dataset=build_dataset(500), privacy=model.job.privacy, lifetime_epsilon=400)
-        contributor.hospital_count = 40
+        contributor.site.simulated_hospital_count = 40
         with seed_noise(np.random.default_rng(0)):  # Both uploads get the same jitter.
             symbols = upload_update(contributor, model, model.plan_encoding(10), honest_count)
         weights.append(build_statistic_layout(model.progress).decode_total(symbols, 1.0)[0][0])

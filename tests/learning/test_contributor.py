@@ -60,10 +60,10 @@ def test_noise_follows_the_enforced_honest_count_and_not_the_leaders(planned_cou
 def test_encoding_that_leaves_no_room_for_the_noise_is_refused_without_cost(step):
     contributor, model = build_contributor(), create_model(build_job())
     round_encoding = msgspec.msgpack.encode([step, *msgspec.msgpack.decode(model.plan_encoding(10))[1:]])
-    remaining_cost = contributor.get_remaining_cost()
+    spent_cost = contributor.ledger.get_lifetime_cost()
     with pytest.raises(PadsumError, match=r"malformed|too small"):
         upload_update(contributor, model, round_encoding, 10)
-    assert contributor.get_remaining_cost() == remaining_cost
+    assert contributor.ledger.get_lifetime_cost() == spent_cost
 
 
 def test_error_feedback_survives_a_restart_and_an_abandoned_round(tmp_path):

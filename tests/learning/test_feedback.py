@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from padsum.learning.contributor import FEEDBACK_NAME
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model
@@ -61,21 +60,21 @@ def test_private_block_is_not_sent_again_from_an_old_disk(tmp_path, monkeypatch)
     contributor.close()
     restarted = build_contributor(tmp_path, ConstantTrainer(1), **SETTINGS)
     restarted.compute(model)
-    assert restarted.get_remaining_cost() == pytest.approx(contributor.get_remaining_cost())
+    assert restarted.ledger.get_lifetime_cost() == pytest.approx(contributor.ledger.get_lifetime_cost())
     upload_update(restarted, model)
     assert sent_values == [1, 2, 3, 1]
 
 
 @pytest.mark.parametrize(("value", "has_checksum"), [(1.5, True), (np.nan, False), (1e30, False), (1.0, False)])
 def test_damaged_file_is_skipped_and_that_of_an_earlier_release_opens(tmp_path, caplog, value, has_checksum):
-    feedback, path = Feedback("task", 4, 1), tmp_path / FEEDBACK_NAME
+    feedback, path = Feedback("task", 4, 1), tmp_path / "feedback.msgpack"
     feedback.values[:] = 1
     stored = msgspec.msgpack.decode(feedback.serialize()) | {"values": np.float32([1, 1, value, 1]).tobytes()}
     path.write_bytes(msgspec.msgpack.encode({key: stored[key] for key in stored if has_checksum or key != "checksum"}))
     loaded = Feedback("task", 4, 1)
     loaded.load_state(path)
     assert loaded.values.tolist() == [value == 1] * 4
-    assert (FEEDBACK_NAME in caplog.text) == (value != 1)
+    assert (path.name in caplog.text) == (value != 1)
 
 
 def test_job_update_leaves_the_step_of_a_job_with_control_variates_unchanged():

@@ -10,7 +10,7 @@ import pytest
 from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import NodeConfig, load_hospital_config, load_node_config
 from padsum.errors import ConfigError
-from padsum.hospital.state import write_state
+from padsum.hospital.state import StateWriter
 from padsum.learning.settings import LearningSettings
 from padsum.operations import renewal, service
 from padsum.operations.authority import load_authority
@@ -99,7 +99,7 @@ def test_files_copied_over_a_bundle_cannot_accept_weaker_limits(site, received, 
     if has_state:
         next(received.glob(ACCEPTED_FILE_PATTERN)).unlink()
         (received / "data").mkdir()
-        write_state(received / "data", DurableState())
+        StateWriter(received / "data").write_state(DurableState())
     shutil.copytree(received, site, dirs_exist_ok=True)
     assert get_privacy_finding(site).severity == "failure"
     accept_limits(load_hospital_config(site))

@@ -7,7 +7,7 @@ from padsum.errors import PadsumError
 from padsum.events import RoundOpenCommitted
 from padsum.masking.id_sets import pack_ids
 from padsum.protocol import log
-from padsum.protocol.hospital.effects import DrawPads
+from padsum.protocol.hospital.effects import Compute, DrawPads
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Response, Upload
@@ -161,10 +161,29 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
             script.leader.import_scheduler_state(malformed, 0.0, script.now)
 
 
+class SlowTrainingScript(Script):
+    """Each computation takes 0.1 s."""
+
+    def __init__(self):
+        self._computations = []
+        super().__init__()
+
+    def _execute_effects(self, hospital_id, pending_effects):
+        self._computations += [
+            (self.now + 0.1, hospital_id, item) for item in pending_effects if isinstance(item, Compute)
+        ]
+        super()._execute_effects(hospital_id, [item for item in pending_effects if not isinstance(item, Compute)])
+
+    def _run_tick(self):
+        super()._run_tick()
+        while self._computations and self._computations[0][0] <= self.now:
+            _, hospital_id, request = self._computations.pop(0)
+            super()._execute_effects(hospital_id, [request])
+
+
 def test_no_round_is_planned_on_updates_that_expire_with_the_next_version(monkeypatch):
     monkeypatch.setattr(scripting, "Updates", lambda encoder, max_staleness_s: Updates(encoder, 2.0))
-    monkeypatch.setattr(scripting.Encoder, "choose_duration", lambda *_: 0.1)
-    script = Script()
+    script = SlowTrainingScript()
     script.delay_messages(RoundSaved)
     script.run_for(4.0)
     script.delay_messages()

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
+from padsum.learning.settings import LearningSettings
 from padsum.masking.task import Task
 from padsum.protocol.costs import RoundCost
 from padsum.protocol.messages import BudgetReport
@@ -78,11 +79,21 @@ def load_model(data):
     return TinyModel(msgspec.msgpack.decode(data, type=tuple[tuple[int, tuple[int, ...]], ...]))
 
 
+def create_learning_site(*_):
+    def ignore_call(*_):
+        pass
+
+    return SimpleNamespace(
+        settings=LearningSettings(),
+        budget=SimpleNamespace(synchronize_costs=ignore_call, build_report=lambda: BudgetReport(1.0)),
+        plugins=SimpleNamespace(retain_jobs=ignore_call),
+        set_trust=ignore_call,
+        close=ignore_call,
+    )
+
+
 class Contributor:
     """A fifth of the updates are zero, which shows a missing mask, and a fifth are at the bound."""
-
-    import_id = ""
-    former_hospital_ids = ()
 
     def __init__(self, generator, checker, process):
         self._generator, self._checker, self._process = generator, checker, process
@@ -90,26 +101,17 @@ class Contributor:
     def check_job(self, model):
         pass
 
-    def synchronize_costs(self, job_costs):
-        pass
-
     def restore_attempts(self, model, closed_round_count):
         pass
 
-    def set_trust(self, authority_certificate, roster):
-        pass
-
-    def retain_jobs(self, job_ids):
-        pass
+    def estimate_duration(self, model):
+        return 0.0
 
     def choose_duration(self, contribution, duration_s):
         return duration_s
 
     def get_weight(self, model):
         return 1.0
-
-    def build_budget_report(self):
-        return BudgetReport(1.0)
 
     def compute(self, model):
         length, bound = model.task.length, model.task.bound
@@ -123,5 +125,5 @@ class Contributor:
     def record_round_outcome(self, included):
         pass
 
-    def close(self):
+    def store_feedback(self):
         pass

@@ -9,14 +9,16 @@ from padsum.aggregator.daemon import AggregatorNode
 from padsum.config.keys import KeySettings, KeyShard
 from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
-from padsum.hospital.daemon import HospitalEnvironment, run_hospital
+from padsum.hospital.daemon import run_hospital
+from padsum.hospital.environment import HospitalEnvironment
 from padsum.protocol.signing import Signer
 from padsum.replication.errors import DiskReadError
 from padsum.transport.tls import Address
 from tests.simulation.devices import DeviceClient
-from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath, write_durably
+from tests.simulation.disk import REPLICA_DISK, STORAGE_FUNCTIONS, Disk, DiskPath, write_durably
 from tests.simulation.etcd import EtcdServer
 from tests.simulation.key_faults import FaultyKeyClient
+from tests.simulation.learning import create_learning_site
 from tests.simulation.loop import Process
 
 AUTHORITY_KEY = b"authority"
@@ -125,17 +127,19 @@ class HospitalMachine(Machine):
             keys=keys,
             list_peer_ids=lambda roster: HospitalConfig.list_peer_ids(config, roster),
         )
-        contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
         environment = HospitalEnvironment(
             create_key_client=create_key_client,
             random_bytes=simulation.generator.randbytes,
             start_thread=lambda target: process.call_later(self.draw_training_time(), target),
             create_tls_context=lambda _: None,
             load_model=simulation.load_model,
+            create_learning_site=create_learning_site,
+            create_contributor=lambda _: simulation.contributor_type(simulation.generator, simulation.checker, process),
             write_file=write_durably,
+            append_file=STORAGE_FUNCTIONS["append_durably"],
             lock_directory=lambda _: contextlib.nullcontext(),
         )
-        await run_hospital(config, observer=observer, contributor=contributor, environment=environment)
+        await run_hospital(config, observer=observer, environment=environment)
 
     def handle_event(self, process, event):
         if isinstance(event, events.VersionShown | events.VersionAdopted):

@@ -17,7 +17,7 @@ from padsum import storage
 from padsum.config.site import DECISIONS_FILE_NAME, Consent, Decisions, JobDecision
 from padsum.hospital.consent import compute_approval_code
 from padsum.hospital.daemon import run_hospital
-from padsum.hospital.ledger_copies import open_ledger
+from padsum.hospital.environment import open_learning_site
 from padsum.hospital.site import Site
 from padsum.learning.contributor import Contributor
 from padsum.learning.quantizer import Quantizer
@@ -82,9 +82,8 @@ class BundlePath(DiskPath):
 
 
 class ObservedContributor(Contributor):
-    def __init__(self, process, config):
-        arguments = config.learning, config.policy, config.data_directory, config.hospital_id, DATASET
-        super().__init__(*arguments, ledger=open_ledger(config))
+    def __init__(self, process, site):
+        super().__init__(site)
         self._process = process
 
     def encode(self, contribution, model, encoding, honest_count, plan_hash):
@@ -97,15 +96,24 @@ class ObservedContributor(Contributor):
         return symbols
 
 
-async def run_site(simulation, config, *, observer, contributor, environment):
-    """Run a hospital as a deployment does, instead of with `contributor`."""
+async def run_site(simulation, config, *, observer, environment):
+    """Run a hospital as a deployment does, instead of with the doubles of `environment`."""
     process = simulation.timeline.process
     config.learning, config.bundle_directory = simulation.learning_settings, BundlePath(process, "bundle")
     config.load_authority_certificate = lambda: AUTHORITY_CERTIFICATE
-    contributor = ObservedContributor(process, config)
-    simulation.ledgers[process.machine] = contributor.ledger
-    environment = dataclasses.replace(environment, create_site=Site)
-    await run_hospital(config, observer=observer, contributor=contributor, environment=environment)
+
+    def create_learning_site(*arguments):
+        site = open_learning_site(*arguments)
+        site.datasets, simulation.ledgers[process.machine] = {"default": DATASET}, site.budget.ledger
+        return site
+
+    environment = dataclasses.replace(
+        environment,
+        create_site=Site,
+        create_learning_site=create_learning_site,
+        create_contributor=partial(ObservedContributor, process),
+    )
+    await run_hospital(config, observer=observer, environment=environment)
 
 
 def patch_sites(patch, simulation):
@@ -135,4 +143,4 @@ def patch_sites(patch, simulation):
     # The status server needs a socket, and the record of sent data a file descriptor.
     patch.setattr("padsum.hospital.site.serve_monitoring", lambda *_: contextlib.nullcontext())
     for name in ("append_record", "sync_records"):
-        patch.setattr(f"padsum.hospital.site.{name}", lambda *_: None)
+        patch.setattr(f"padsum.hospital.sent_recorder.{name}", lambda *_: None)

@@ -13,6 +13,7 @@ from padsum.learning.model import create_model
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.site import LearningSite
 from padsum.masking.policy import create_policy
 from padsum.protocol.model import RoundSummary
 
@@ -38,12 +39,29 @@ def build_dataset(count=4000, label_count=1):
     return assume_one_image_per_patient(Dataset("test", build_job(label_count).labels, *splits))
 
 
+class SoleContributor(Contributor):
+    """The only one of its site."""
+
+    @property
+    def ledger(self):
+        return self.site.budget.ledger
+
+    def synchronize_costs(self, job_costs):
+        self.site.budget.synchronize_costs(job_costs)
+
+    def close(self):
+        self.site.close()
+        self.store_feedback()
+
+
 def build_contributor(data_directory=None, trainer=None, dataset=None, **settings):
     """`trainer` is a Trainer object or a plug-in's import path."""
     if isinstance(trainer, str):
         settings["trainer"], trainer = trainer, None
-    dataset = dataset or build_dataset(50)
-    return Contributor(LearningSettings(**settings), create_policy(40), data_directory, 0, dataset, trainer)
+    datasets = {"default": dataset or build_dataset(50)}
+    return SoleContributor(
+        LearningSite(LearningSettings(**settings), create_policy(40), data_directory, 0, datasets, lambda _: trainer)
+    )
 
 
 def simulate_job(job, dataset, hospital_count=16, **participation):

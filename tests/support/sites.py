@@ -9,7 +9,7 @@ from padsum.operations.site import set_state, write_consent
 from padsum.operations.transaction import open_transaction
 
 # As much of a model as a decision depends on.
-MODEL = SimpleNamespace(progress=SimpleNamespace(job_id="first", signed_job=None))
+MODEL = SimpleNamespace(job_id="first", progress=SimpleNamespace(revision=0, signed_job=None))
 
 
 def record_decision(config, decision):
@@ -17,7 +17,7 @@ def record_decision(config, decision):
     if decision != "refused":
         set_state(config, decision)
         return
-    refusal = JobDecision(MODEL.progress.job_id, "", False, 0.0, {})
+    refusal = JobDecision(MODEL.job_id, "", False, 0.0, {})
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(transaction, config.bundle_directory, lambda old: replace(old, decisions=(refusal,)))
 

@@ -6,10 +6,9 @@ late, so that a process holds only its own libraries and its memory is that of a
 
 import asyncio
 import sys
-import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from padsum.bench import shims, synthetic
 from padsum.bench.control import CONTROL_SIGNAL, NodeControl, Notice, read_control, send_notice
@@ -29,7 +28,7 @@ from padsum.launcher.daemon import run_daemon
 from padsum.launcher.imports import accelerate_imports
 
 if TYPE_CHECKING:
-    from padsum.learning.contributor import Contributor
+    from padsum.hospital.environment import HospitalEnvironment
 
 LISTEN_POLL_INTERVAL_S = 0.1
 
@@ -94,28 +93,24 @@ class BenchNode:
             self._scenario, config.hospital_id, connect, self._report_ready, report_dropout, dropped_round_id, corruptor
         )
         await run_hospital(
-            config, observer=self._recorder, connect=interceptor.connect, contributor=self._create_contributor(config)
+            config, observer=self._recorder, connect=interceptor.connect, environment=self._build_environment(config)
         )
 
-    def _create_contributor(self, config: HospitalConfig) -> "Contributor":
-        from padsum.hospital.ledger_copies import open_ledger
-        from padsum.learning.contributor import create_contributor
+    def _build_environment(self, config: HospitalConfig) -> "HospitalEnvironment":
+        from padsum.hospital.environment import HospitalEnvironment
+        from padsum.hospital.site import Site
 
         scenario, hospital_id = self._scenario, config.hospital_id
         has_data = scenario.training.data is not None
         trainer = None if has_data else synthetic.RandomTrainer(scenario, hospital_id, self._recorder.boot_index)
         usual_delay_s = 0.0 if has_data else synthetic.draw_training_duration(scenario, hospital_id)
-        contributor = create_contributor(
-            config.learning, config.policy, config.data_directory, hospital_id, trainer, open_ledger(config)
+        return HospitalEnvironment(
+            create_site=Site,
+            get_trainer=lambda _: trainer,
+            get_training_delay=lambda _: (
+                usual_delay_s if self._control.training_s is None else self._control.training_s
+            ),
         )
-        compute = contributor.compute
-
-        def compute_after_delay(model: Any) -> Any:
-            time.sleep(usual_delay_s if self._control.training_s is None else self._control.training_s)
-            return compute(model)
-
-        contributor.compute = compute_after_delay  # type: ignore[method-assign]
-        return contributor
 
     async def _run_key_server(self, config: KeyServerConfig) -> None:
         with accelerate_imports():

@@ -19,6 +19,9 @@ NoProxyOption = Annotated[
 ]
 ApprovalOption = Annotated[bool | None, typer.Option(help="Whether each job waits for `padsum site approve`.")]
 StatisticOption = Annotated[bool, typer.Option("--statistic", help="Decide on the feature statistic, not the job.")]
+SingleJobOption = Annotated[str | None, typer.Option("--job", help="A number, ID or name. Default: all jobs.")]
+DatasetNameArgument = Annotated[str, typer.Argument(metavar="NAME", help="A job's `dataset`.")]
+TrainerArgument = Annotated[str, typer.Argument(metavar="TRAINER", help='A job\'s `trainer`, such as "builtin".')]
 
 app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, list what was sent, and adapt a model.")
 
@@ -42,29 +45,83 @@ def change_settings(
     proxy: ProxyOption = None,
     no_proxy: NoProxyOption = None,
     metrics_port: Annotated[int | None, typer.Option(min=0, max=65535, help="Default: 9700 + hospital ID.")] = None,
+    min_cohort_size: Annotated[int | None, typer.Option(help="Refuse jobs with fewer hospitals. 0 is none.")] = None,
+    training_workers: Annotated[int | None, typer.Option(help="Concurrent training calls. Default: 8.")] = None,
 ) -> None:
     """Change the site's own settings in site.toml."""
     from padsum.config.nodes import load_hospital_config
     from padsum.operations import site
 
     needs_restart = (proxy, no_proxy, metrics_port) != (None, None, None)
-    if require_approval is None and not needs_restart:
+    if (require_approval, min_cohort_size, training_workers) == (None, None, None) and not needs_restart:
         raise typer.BadParameter("expected at least one option")
     directory = load_hospital_config(bundle_directory).bundle_directory
     site.change_settings(
-        directory, require_approval=require_approval, proxy=proxy, no_proxy=no_proxy, metrics_port=metrics_port
+        directory,
+        require_approval=require_approval,
+        proxy=proxy,
+        no_proxy=no_proxy,
+        metrics_port=metrics_port,
+        min_cohort_size=min_cohort_size,
+        training_workers=training_workers,
     )
-    print("Saved. Restart the daemon to apply it." if needs_restart else "Saved. It applies to the current job too.")
+    print("Saved. Restart the daemon to apply it." if needs_restart else "Saved. It applies to the current jobs too.")
+
+
+@app.command("add-dataset")
+def add_dataset(
+    bundle_directory: SiteArgument,
+    name: DatasetNameArgument,
+    dataset_directory: Annotated[Path, typer.Argument(metavar="DIRECTORY", help="From `padsum data import`.")],
+) -> None:
+    """Let jobs with `dataset = NAME` read an imported data set."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations import site_resources
+
+    site_resources.add_dataset(config := load_hospital_config(bundle_directory), name, dataset_directory)
+    print(f"Jobs with dataset={name!r} now read {dataset_directory}.")
+    if not dataset_directory.resolve().is_relative_to(config.bundle_directory.resolve()):
+        print("note: It is outside the bundle. Under systemd, repeat `padsum install-service` for access.")
+
+
+@app.command("remove-dataset")
+def remove_dataset(bundle_directory: SiteArgument, name: DatasetNameArgument) -> None:
+    """Withdraw a data set from all jobs. Its files stay."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations import site_resources
+
+    site_resources.remove_dataset(load_hospital_config(bundle_directory), name)
+    print(f"Jobs with dataset={name!r} are now refused.")
+
+
+@app.command("add-trainer")
+def add_trainer(bundle_directory: SiteArgument, trainer: TrainerArgument) -> None:
+    """Permit jobs to run a trainer. A plug-in's code runs with the daemon's rights, so review it first."""
+    _permit_trainer(bundle_directory, trainer, is_permitted=True)
+
+
+@app.command("remove-trainer")
+def remove_trainer(bundle_directory: SiteArgument, trainer: TrainerArgument) -> None:
+    """Refuse all jobs with a trainer, also running ones."""
+    _permit_trainer(bundle_directory, trainer, is_permitted=False)
+
+
+def _permit_trainer(bundle_directory: Path, trainer: str, *, is_permitted: bool) -> None:
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site_resources import permit_trainer
+
+    trainers = permit_trainer(load_hospital_config(bundle_directory), trainer, is_permitted=is_permitted)
+    print(f"Permitted trainers: {', '.join(trainers) or 'none'}")
 
 
 @app.command("review")
-def review_job(bundle_directory: SiteArgument) -> None:
-    """Show the current job's settings, who signed them, and the command that approves them."""
+def review_job(bundle_directory: SiteArgument, job_reference: JobOption = None) -> None:
+    """Show a job's cohort and settings, who signed them, and the command that approves them."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.consent import compute_statistic_code
     from padsum.operations.site import describe_job_settings, read_job
 
-    job = read_job(config := load_hospital_config(bundle_directory))
+    job = read_job(config := load_hospital_config(bundle_directory), job_reference)
     print(describe_job_settings(config, job))
     command = f"padsum site approve {shlex.quote(str(bundle_directory))}"
     if key := job.statistic_key:
@@ -82,54 +139,70 @@ def approve_job(
     bundle_directory: SiteArgument,
     code: Annotated[str, typer.Argument(help="From `padsum site review`.")],
     statistic: StatisticOption = False,
+    job_reference: JobOption = None,
 ) -> None:
-    """Take part in the current job, with exactly the reviewed settings."""
+    """Take part in the job that has CODE, with exactly the reviewed settings."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.status_text import format_job
     from padsum.operations.site import decide_job, decide_statistic
 
     config = load_hospital_config(bundle_directory)
     if statistic:
-        print(f"Approved the feature statistic {decide_statistic(config, code)!r}.")
+        print(f"Approved the feature statistic {decide_statistic(config, code, job_reference)!r}.")
     else:
-        print(f"Approved job {format_job(decide_job(config, code))}.")
+        print(f"Approved job {format_job(decide_job(config, code, job_reference))}.")
 
 
 @app.command("refuse")
-def refuse_job(bundle_directory: SiteArgument, statistic: StatisticOption = False) -> None:
-    """Send no further update for the current job or any revision of it."""
+def refuse_job(
+    bundle_directory: SiteArgument, statistic: StatisticOption = False, job_reference: JobOption = None
+) -> None:
+    """Send no further update for a job or any revision of it, and take no further model."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.status_text import format_job
     from padsum.operations.site import decide_job, decide_statistic
 
     config = load_hospital_config(bundle_directory)
     if statistic:
-        print(f"Refused the feature statistic {decide_statistic(config, None)!r}.")
+        print(f"Refused the feature statistic {decide_statistic(config, None, job_reference)!r}.")
     else:
-        print(f"Refused job {format_job(decide_job(config, None))}.")
+        print(f"Refused job {format_job(decide_job(config, None, job_reference))}.")
 
 
 @app.command("pause")
-def pause_site(bundle_directory: SiteArgument) -> None:
-    """Send no update for any job until `padsum site resume`."""
+def pause_site(bundle_directory: SiteArgument, job_reference: SingleJobOption = None) -> None:
+    """Send no update for any job, or for one, until `padsum site resume`."""
     from padsum.config.nodes import load_hospital_config
-    from padsum.operations.site import set_state
+    from padsum.hospital.status_text import format_job
+    from padsum.operations.site import pause_job, set_state
 
-    set_state(config := load_hospital_config(bundle_directory), "paused")
-    print(f"{config.name} is paused.")
+    config = load_hospital_config(bundle_directory)
+    if job_reference is None:
+        set_state(config, "paused")
+        print(f"{config.name} is paused.")
+    else:
+        print(f"{config.name} has paused job {format_job(pause_job(config, job_reference, is_paused=True))}.")
 
 
 @app.command("resume")
 def resume_site(
     bundle_directory: SiteArgument,
     rejoin: Annotated[bool, typer.Option("--rejoin", help="Undo `leave`, while the site is in the roster.")] = False,
+    job_reference: SingleJobOption = None,
 ) -> None:
-    """End a pause. A refused job stays refused."""
+    """End all pauses, or one job's. A refused job stays refused."""
     from padsum.config.nodes import load_hospital_config
-    from padsum.operations.site import set_state
+    from padsum.hospital.status_text import format_job
+    from padsum.operations.site import pause_job, set_state
 
-    set_state(config := load_hospital_config(bundle_directory), "active", rejoins=rejoin)
-    print(f"{config.name} has resumed.")
+    config = load_hospital_config(bundle_directory)
+    if job_reference is None:
+        set_state(config, "active", rejoins=rejoin)
+        print(f"{config.name} has resumed.")
+    elif rejoin:
+        raise typer.BadParameter("--rejoin covers all jobs, so it takes no --job")
+    else:
+        print(f"{config.name} has resumed job {format_job(pause_job(config, job_reference, is_paused=False))}.")
 
 
 @app.command("leave")
@@ -145,7 +218,7 @@ def leave_federation(bundle_directory: SiteArgument) -> None:
 @app.command("confirm-ledger")
 def confirm_ledger(
     bundle_directory: SiteArgument,
-    job_ids: Annotated[list[str] | None, typer.Option("--job", metavar="ID", help="Only this job. Repeatable.")] = None,
+    job_references: Annotated[list[str] | None, typer.Option("--job", help="Only this job. Repeatable.")] = None,
     yes: YesOption = False,
 ) -> None:
     """Count jobs at this site's own charges, in place of a whole budget or the coordinators' figure. Stop it first."""
@@ -157,7 +230,7 @@ def confirm_ledger(
         if not yes:
             typer.confirm("Does this ledger hold every upload of these jobs?", abort=True)
 
-    job_count = confirm_charges(load_hospital_config(bundle_directory), job_ids or (), review_changes)
+    job_count = confirm_charges(load_hospital_config(bundle_directory), job_references or (), review_changes)
     print("Saved. Start the hospital again." if job_count else "Every job already counts at this site's own charges.")
 
 
@@ -165,6 +238,7 @@ def confirm_ledger(
 def list_sent_data(
     bundle_directory: SiteArgument,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per line.")] = False,
+    job_reference: SingleJobOption = None,
 ) -> None:
     """List, as CSV, every masked update and share that has left the site, and the rounds that were saved with it."""
     import msgspec
@@ -172,14 +246,19 @@ def list_sent_data(
     from padsum.config.nodes import load_hospital_config
     from padsum.formatting import format_wall_time
     from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
+    from padsum.operations.site_results import find_job_id
 
-    directory, damaged_count = load_hospital_config(bundle_directory).data_directory, 0
+    config = load_hospital_config(bundle_directory)
+    job_id = None if job_reference is None else find_job_id(config, job_reference)
+    directory, damaged_count = config.data_directory, 0
     names = ("kind", "round_id", "job_id", "revision", "coordinator_id", "size_bytes", "sha256")
     if not as_json:
         print("time", *names, sep=",")
     for record in iterate_records(directory):
         if record is None:
             damaged_count += 1
+            continue
+        if job_id not in (None, record.job_id):
             continue
         row = {"time": format_wall_time(record.wall_time)} | {name: getattr(record, name) for name in names}
         print(msgspec.json.encode(row).decode() if as_json else ",".join(map(str, row.values())))

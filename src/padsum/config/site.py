@@ -2,13 +2,16 @@
 
 import re
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from padsum.config.nodes import HospitalConfig
 from padsum.config.toml import Table, convert_table, read_table
-from padsum.errors import ConfigError, check_format_version
+from padsum.errors import ConfigError, check_format_version, check_range
+from padsum.learning.job import BUILTIN_TRAINER, DEFAULT_DATASET_NAME, check_dataset_name
 from padsum.legacy.decisions import upgrade_decisions
 from padsum.storage import decode_with_checksum, path_exists, read_if_exists
 from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
@@ -20,6 +23,7 @@ DECISIONS_MARKER_NAME = "has-decisions"
 DECISIONS_MARKER = b"2"
 DECISIONS_FORMAT_VERSION = 2
 FORMAT_VERSION = 1
+MAX_WORKER_COUNT = 1024
 
 
 class VanishedDecisionsError(ConfigError):
@@ -37,11 +41,31 @@ class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     proxy: str | None = None
     no_proxy: str | None = None
     metrics_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
+    min_cohort_size: int = 0
+    training_workers: int = 8
+    trainers: tuple[str, ...] | None = None
+    datasets: dict[str, Path] = {}
 
     def __post_init__(self) -> None:
         check_format_version("version", self.version, FORMAT_VERSION, ConfigError)
         if self.proxy:
             parse_proxy(self.proxy, "", "proxy")
+        check_range("min_cohort_size", self.min_cohort_size, 0, 65_536)
+        check_range("training_workers", self.training_workers, 2, MAX_WORKER_COUNT)
+        for trainer in self.trainers or ():
+            if trainer != BUILTIN_TRAINER and not all(trainer.rpartition(":")):
+                raise ConfigError(f"trainers has {trainer!r}; expected {BUILTIN_TRAINER!r} or a job's MODULE:NAME")
+        for name in self.datasets:
+            check_dataset_name("a data set's name", name)
+            if name == DEFAULT_DATASET_NAME:
+                raise ConfigError(f"the data set {name!r} is learning.data in node.toml; choose another name")
+
+    @property
+    def has_restrictions(self) -> bool:
+        return self.require_approval or self.min_cohort_size > 0 or self.trainers is not None
+
+    def get_trainers(self, default_trainer: str) -> tuple[str, ...]:
+        return (default_trainer,) if self.trainers is None else self.trainers
 
     def get_proxy(self) -> Proxy | None:
         return select_proxy(self.proxy, self.no_proxy)
@@ -57,23 +81,34 @@ class JobDecision(msgspec.Struct, frozen=True):
     job: Table
 
 
-class Consent(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Consent(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """`decisions` only grows. With `has_unaccepted_limits`, an upgraded node.toml protects less than the defaults."""
 
     state: Literal["active", "paused", "left"] = "active"
     decisions: tuple[JobDecision, ...] = ()
     has_unaccepted_limits: bool = False
+    paused_job_ids: tuple[str, ...] = ()
+
+    @cached_property
+    def _last_decisions(self) -> dict[str, JobDecision]:
+        return {decision.job_id: decision for decision in self.decisions}
 
     def find_decision(self, job_id: str) -> JobDecision | None:
-        return next((decision for decision in reversed(self.decisions) if decision.job_id == job_id), None)
+        return self._last_decisions.get(job_id)
 
 
 class Decisions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`requires_approval` is the checksummed copy of the setting in site.toml."""
+    """`requires_approval` and `min_cohort_size` are the checksummed copies of the settings in site.toml."""
 
     consent: Consent = Consent()
     requires_approval: bool = False
+    min_cohort_size: int = 0
     format_version: int = DECISIONS_FORMAT_VERSION
+
+
+def get_dataset_directories(config: HospitalConfig, settings: SiteSettings) -> dict[str, Path]:
+    """Return the site's data sets by name."""
+    return ({} if config.learning.data is None else {DEFAULT_DATASET_NAME: config.learning.data}) | settings.datasets
 
 
 def read_decisions(bundle_directory: Path) -> Decisions | None:
@@ -103,15 +138,16 @@ def read_consent(bundle_directory: Path) -> Consent:
 
 
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
-    """A missing `require_approval` has the value of its checksummed copy, so only an explicit value turns it off."""
-    table = {}
+    """A missing key that has a checksummed copy takes its value, so only an explicit value lowers a protection."""
+    table: Table = {}
     if path_exists(path := bundle_directory / SETTINGS_FILE_NAME) and not (table := read_table(path)):
         raise ConfigError(f"{path} is empty, and may have lost require_approval; restore or delete it")
-    if "require_approval" not in table:
+    if not table.keys() >= {"require_approval", "min_cohort_size"}:
         with suppress(VanishedDecisionsError):  # `read_consent` reports it.
-            table["require_approval"] = (read_decisions(bundle_directory) or Decisions()).requires_approval
+            copies = read_decisions(bundle_directory) or Decisions()
+            table = {"require_approval": copies.requires_approval, "min_cohort_size": copies.min_cohort_size} | table
     try:
-        return convert_table(table, SiteSettings, path)
+        return convert_table(table, SiteSettings, path, bundle_directory)
     except ConfigError as error:
         # The value of a mistyped key may be the proxy's URL with its password.
         raise ConfigError(re.sub(r" = .*(@|://).*: ", ": ", str(error))) from None

@@ -7,6 +7,7 @@ from functools import lru_cache
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from padsum.config.nodes import CONFIG_FILE_NAME
 from padsum.config.site import (
@@ -17,15 +18,15 @@ from padsum.config.site import (
     read_site_settings,
 )
 from padsum.errors import ConfigError
-from padsum.learning.progress import JobProgress
 from padsum.protocol.messages import Abstention
 
 APPROVAL_CODE_LENGTH = 32
+CACHED_JOB_COUNT = 256
 
 logger = logging.getLogger(__name__)
 
 
-@lru_cache(maxsize=2)
+@lru_cache(CACHED_JOB_COUNT)
 def compute_approval_code(statement_content: bytes) -> str:
     """Hash all that the operator has signed but the revision, so that a new signature alone needs no approval."""
     fields = msgspec.msgpack.decode(statement_content, type=dict[str, msgspec.Raw])
@@ -40,17 +41,17 @@ def compute_statistic_code(statistic_key: str) -> str:
 def find_abstention(
     consent: Consent, requires_approval: bool, job_id: str | None, approval_code: str
 ) -> Abstention | None:
-    """A refusal covers every revision of a job."""
-    if consent.state != "active":
-        return consent.state
-    if job_id is None:
-        return None
-    decision = consent.find_decision(job_id)
-    if decision is not None and not decision.is_approved:
-        return "refused"
-    is_approved = decision is not None and decision.approval_code == approval_code
-    needs_approval = requires_approval or consent.has_unaccepted_limits
-    return "awaiting approval" if needs_approval and not is_approved else None
+    """A refusal covers every revision of a job. A pause comes last, since a paused site still gets a job's models."""
+    if job_id is not None and consent.state != "left":
+        decision = consent.find_decision(job_id)
+        if decision is not None and not decision.is_approved:
+            return "refused"
+        is_approved = decision is not None and decision.approval_code == approval_code
+        if (requires_approval or consent.has_unaccepted_limits) and not is_approved:
+            return "awaiting approval"
+        if job_id in consent.paused_job_ids:
+            return "paused"
+    return None if consent.state == "active" else consent.state
 
 
 def describe_unreadable_decisions(error: Exception) -> str:
@@ -62,6 +63,7 @@ class ConsentMonitor:
 
     def __init__(self, bundle_directory: Path) -> None:
         self.problem = ""
+        self.revision = 0  # Counts the changes of the decisions and settings.
         self._bundle_directory = bundle_directory
         self._consent: Consent
         # Of each group, some file has existed and must go on existing.
@@ -72,20 +74,19 @@ class ConsentMonitor:
     def reload_changed_files(self) -> None:
         if (file_versions := self._read_file_versions()) == self._file_versions and not self.problem:
             return
-        self._file_versions, problem = file_versions, ""
+        self._file_versions, problem, previous = file_versions, "", (self._consent, self.settings)
         try:
             self._load_files()
         except (ConfigError, OSError) as error:
             problem = describe_unreadable_decisions(error)
-            self._consent = Consent("left" if self._consent.state == "left" else "paused")
+            self._consent = replace(self._consent, state="left" if self._consent.state == "left" else "paused")
             if problem != self.problem:
                 logger.error("%s", problem)
         self.problem = problem
+        self.revision += (self._consent, self.settings) != previous
 
-    def get_abstention(self, progress: JobProgress | None) -> Abstention | None:
-        job_id, signed_job = (None, None) if progress is None else (progress.job_id, progress.signed_job)
-        code = "" if signed_job is None else compute_approval_code(signed_job.content)
-        return find_abstention(self._consent, self.settings.require_approval, job_id, code)
+    def get_abstention(self, job_id: str | None = None, approval_code: str = "") -> Abstention | None:
+        return find_abstention(self._consent, self.settings.require_approval, job_id, approval_code)
 
     def approves_statistic(self, key: str) -> bool:
         """The whole roster and every later job get a feature statistic, so no approval of a job covers it."""
@@ -100,7 +101,7 @@ class ConsentMonitor:
             if names.isdisjoint(group):
                 raise ConfigError(f"{self._bundle_directory / group[0]} has vanished")
         groups = [(CONFIG_FILE_NAME,), (DECISIONS_FILE_NAME,)]
-        groups += [(SETTINGS_FILE_NAME,)] * settings.require_approval
+        groups += [(SETTINGS_FILE_NAME,)] * settings.has_restrictions
         self._required_groups = [group for group in groups if names.intersection(group)]
         self._consent, self.settings = consent, settings
 

@@ -5,9 +5,11 @@ import logging
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from padsum.hospital.state import FileWriter, write_roster, write_state
+from padsum.hospital.state import StateWriter, write_roster
+from padsum.journaled_file import FileAppender
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist
 from padsum.protocol.roster import SignedRoster
+from padsum.storage import FileWriter
 
 logger = logging.getLogger(__name__)
 
@@ -16,10 +18,15 @@ class DiskWriter:
     """A later state replaces an earlier one, so all that arrive during one write share the next."""
 
     def __init__(
-        self, data_directory: Path, write_file: FileWriter, execute_effects: Callable[[Iterable[Effect]], None]
+        self,
+        data_directory: Path,
+        write_file: FileWriter,
+        append_file: FileAppender,
+        execute_effects: Callable[[Iterable[Effect]], None],
     ) -> None:
         self._data_directory = data_directory
         self._write_file = write_file
+        self._state_writer = StateWriter(data_directory, write_file, append_file)
         self._execute_effects = execute_effects
         self._state: DurableState | None = None
         self._dependents: list[Effect] = []
@@ -48,7 +55,7 @@ class DiskWriter:
                     logger.warning("cannot store the roster; the leader delivers it again after a restart: %s", error)
             if state is not None:
                 try:
-                    await asyncio.to_thread(write_state, self._data_directory, state, self._write_file)
+                    await asyncio.to_thread(self._state_writer.write_state, state)
                 except OSError as error:
                     logger.error("cannot write to the data directory, so nothing is confirmed or shown: %s", error)
                 else:

@@ -1,12 +1,13 @@
-"""The copies of a site's privacy ledger: one in the bundle outlives `data/`, and one in the data set outlives both.
+"""The copies of a site's privacy ledger: one in the bundle outlives `data/`, and one in each data set outlives both.
 
-The lifetime budget belongs to the patients, so a new bundle takes over every ledger that has covered its data set.
+The lifetime budget belongs to the patients, so a new bundle takes over every ledger that has covered its data sets.
 """
 
 import itertools
+import logging
 import os
 import threading
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Final
 
@@ -14,14 +15,18 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig, read_latest_roster
+from padsum.config.site import SiteSettings, get_dataset_directories, read_site_settings
 from padsum.datasets.dataset import LEDGER_DIRECTORY_NAME
-from padsum.errors import PadsumError, check_format_version
+from padsum.errors import ConfigError, PadsumError, check_format_version
+from padsum.learning.job import DEFAULT_DATASET_NAME
 from padsum.learning.privacy.accounts import JobAccount
 from padsum.learning.privacy.ledger import FORMAT_VERSION, LEDGER_NAME, PrivacyLedger, StoredLedger, read_ledger_file
 from padsum.learning.settings import LearningSettings
 from padsum.storage import create_directory, encode_with_checksum, list_directory, path_exists, write_durably
 
 BUNDLE_COPY_NAME: Final = "privacy-ledger-copy.json"
+
+logger = logging.getLogger(__name__)
 
 
 class _DatasetCopy(StoredLedger, forbid_unknown_fields=True):
@@ -36,61 +41,114 @@ class _DatasetCopy(StoredLedger, forbid_unknown_fields=True):
         return f"{self.federation_id}-hospital-{self.hospital_id}.json"
 
 
-class _CoveringLedger(PrivacyLedger):
-    """Also writes the data set's copy: before a job's first upload, at its end, and at a shutdown."""
+class _CopyWriter:
+    """This hospital's copy in one data set."""
 
-    def __init__(self, config: HospitalConfig, directory: Path) -> None:
-        super().__init__(*_get_ledger_arguments(config))
-        self._directory, self._copy_lock = directory, threading.Lock()
-        self._copy, earlier_copies = _read_copies(config, directory)
-        for copy in (self._copy, *earlier_copies):
-            self.merge_accounts(copy.jobs)
+    def __init__(self, directory: Path, copy: _DatasetCopy) -> None:
+        self.copy = copy
+        self._directory = directory
+        self._lock = threading.Lock()
 
-    def store_changes(self) -> None:
-        super().store_changes()
-        if _list_admissions(self.accounts) != _list_admissions(self._copy.jobs):
-            self._store_copy()
+    def store_admissions(self, ledger: PrivacyLedger) -> None:
+        if _list_admissions(ledger.accounts) != _list_admissions(self.copy.jobs):
+            self.store_accounts(ledger)
 
-    def flush(self) -> None:
-        super().flush()
-        if self._copy.jobs and self._copy.jobs != self.accounts:
-            self._store_copy()
-
-    def _store_copy(self) -> None:
-        with self._copy_lock:
-            copy = replace(self._copy, jobs=dict(self.accounts))
+    def store_accounts(self, ledger: PrivacyLedger) -> None:
+        with self._lock:
+            if (copy := replace(self.copy, jobs=dict(ledger.accounts))) == self.copy:
+                return
             try:
                 create_directory(self._directory)
                 write_durably(self._directory / copy.file_name, encode_with_checksum(copy, msgspec.json))
             except OSError as error:
                 raise OSError(error.errno, f"{error.strerror}: {_describe_write_need(self._directory)}") from error
-            self._copy = copy
+            self.copy = copy
 
 
-def get_copy_directory(config: HospitalConfig) -> Path | None:
-    return config.learning.data and config.learning.data / LEDGER_DIRECTORY_NAME
+class _CoveringLedger(PrivacyLedger):
+    """Also writes a data set's copy before a job's first upload from it, and all copies after a job and at a shutdown.
+
+    Each copy has all of the site's jobs, because two data sets may have the same patients.
+    """
+
+    def __init__(self, config: HospitalConfig) -> None:
+        super().__init__(*_get_ledger_arguments(config))
+        self.former_hospital_ids: set[int] = set()
+        self._config = config
+        self._writers: dict[Path, _CopyWriter] = {}
+        self._named_writers: dict[str, _CopyWriter] = {}
+        for name, directory in list_dataset_directories(config).items():
+            try:
+                self.former_hospital_ids.update(self.adopt_copies(directory))
+            except (PadsumError, OSError):
+                # The daemon loads another data set only after `adopt_copies` has succeeded.
+                if name == DEFAULT_DATASET_NAME:
+                    raise
+            else:
+                self._named_writers[name] = self._writers[directory]
+        self._copied_admissions = _list_admissions({})
+
+    @property
+    def has_unstored_changes(self) -> bool:
+        return super().has_unstored_changes or self._copied_admissions != _list_admissions(self.accounts)
+
+    def adopt_copies(self, dataset_directory: Path) -> Collection[int]:
+        own, earlier_copies = _read_copies(self._config, directory := dataset_directory / LEDGER_DIRECTORY_NAME)
+        for copy in (own, *earlier_copies):
+            self.merge_accounts(copy.jobs)
+        self._writers.setdefault(dataset_directory, _CopyWriter(directory, own)).copy = own
+        return {copy.hospital_id for copy in earlier_copies if copy.federation_id == own.federation_id}
+
+    def name_datasets(self, directories: Mapping[str, Path]) -> None:
+        self._named_writers = {name: self._writers[directory] for name, directory in directories.items()}
+
+    def cover_dataset(self, name: str, job_id: str) -> None:
+        if (writer := self._named_writers.get(name)) is not None:
+            copied, account = writer.copy.jobs.get(job_id, JobAccount()), self.get_account(job_id)
+            if (copied.state, copied.budget) != (account.state, account.budget):
+                writer.store_accounts(self)
+
+    def store_changes(self) -> None:
+        super().store_changes()
+        self._copied_admissions = _list_admissions(self.accounts)
+        for writer in self._named_writers.values():
+            try:
+                writer.store_admissions(self)
+            except OSError as error:
+                logger.error("cannot update a data set's copy of the privacy ledger: %s", error)
+
+    def flush(self) -> None:
+        super().flush()
+        for writer in self._named_writers.values():
+            if writer.copy.jobs:
+                writer.store_accounts(self)
+
+
+def list_dataset_directories(config: HospitalConfig) -> dict[str, Path]:
+    """Return only the default one while site.toml is unreadable. No daemon starts then, and the status says why."""
+    try:
+        return get_dataset_directories(config, read_site_settings(config.bundle_directory))
+    except (ConfigError, OSError):
+        return get_dataset_directories(config, SiteSettings())
+
+
+def list_copy_directories(config: HospitalConfig) -> list[Path]:
+    return [directory / LEDGER_DIRECTORY_NAME for directory in dict.fromkeys(list_dataset_directories(config).values())]
 
 
 def open_ledger(config: HospitalConfig, includes_dataset: bool = True) -> PrivacyLedger:
     """Return the site's ledger. This writes nothing."""
-    if includes_dataset and (directory := get_copy_directory(config)):
-        return _CoveringLedger(config, directory)
-    return PrivacyLedger(*_get_ledger_arguments(config))
+    return _CoveringLedger(config) if includes_dataset else PrivacyLedger(*_get_ledger_arguments(config))
 
 
 def add_former_ids(config: HospitalConfig) -> LearningSettings:
-    """Return `config.learning`, with every ID under which the data set has taken part in this federation before."""
-    if (directory := get_copy_directory(config)) is None:
-        return config.learning
-    own, earlier_copies = _read_copies(config, directory)
-    found_ids = {copy.hospital_id for copy in earlier_copies if copy.federation_id == own.federation_id}
-    return replace(
-        config.learning, former_hospital_ids=tuple(sorted({*config.learning.former_hospital_ids, *found_ids}))
-    )
+    """Return `config.learning`, with every ID under which a data set has taken part in this federation before."""
+    former_ids = {*config.learning.former_hospital_ids, *_CoveringLedger(config).former_hospital_ids}
+    return replace(config.learning, former_hospital_ids=tuple(sorted(former_ids)))
 
 
 def check_copy_directory(config: HospitalConfig) -> None:
-    if (directory := get_copy_directory(config)) is not None:
+    for directory in list_copy_directories(config):
         existing = next(filter(path_exists, (directory, directory.parent)), None)
         if existing is not None and not os.access(existing, os.W_OK | os.X_OK):
             raise PadsumError(_describe_write_need(directory))

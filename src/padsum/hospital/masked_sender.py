@@ -14,6 +14,11 @@ from padsum.protocol.round_messages import Decline, Response, Upload
 UNRECORDED_REASON = "cannot write the record of sent data"
 
 
+def _record_frame(site: Site, send: Send, frame: bytes) -> bool:
+    revision = 0 if send.model is None else cast(GlobalModel, send.model).progress.revision
+    return site.sent.record_message(cast(int, send.coordinator_id), send.message, frame, send.job_id, revision)
+
+
 class MaskedSender:
     """Consent and expiry are checked before the record, after its fsync, and before each write to the socket."""
 
@@ -32,13 +37,13 @@ class MaskedSender:
             self._send_frame(send, frame)
         elif reason := self._find_refusal(send):
             self._decline_round(send, reason)
-        elif self._site.record_message(cast(int, send.coordinator_id), send.message, frame):
+        elif _record_frame(self._site, send, frame):
             self._tasks.create_task(self._send_after_sync(self._site, send, frame))
         else:
             self._decline_round(send, UNRECORDED_REASON)
 
     async def _send_after_sync(self, site: Site, send: Send, frame: bytes) -> None:
-        if await site.sync_record():
+        if await site.sent.sync_record():
             self._send_frame(send, frame)
         else:
             self._decline_round(send, UNRECORDED_REASON)

@@ -1,17 +1,28 @@
 """A hospital's status as Prometheus metrics."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, get_args
 
 from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from padsum.hospital.status import SiteStatus
+from padsum.hospital.status import FAILURE_PREFIX, WORKER_WAIT_TEXT, SiteJob, SiteStatus
 from padsum.protocol.key_messages import KeyProblemCause
 from padsum.protocol.messages import Abstention
 
 _PREFIX = "padsum_site_"
+_JOB_GAUGES: list[tuple[str, str, Callable[[SiteJob], float | None]]] = [
+    ("rounds", "Saved rounds of the job.", lambda job: job.round_count),
+    ("planned_rounds", "Rounds after which the job ends.", lambda job: job.settings.rounds),
+    ("cohort_size", "Hospitals in the job's cohort.", lambda job: job.cohort_size),
+    ("epsilon", "Privacy budget spent on the job.", lambda job: job.epsilon),
+    (
+        "epsilon_limit",
+        "Privacy budget of the job.",
+        lambda job: job.settings.privacy.epsilon if job.settings.privacy.enabled else None,
+    ),
+]
 
 
 def encode_metrics(status: SiteStatus) -> bytes:
@@ -31,24 +42,42 @@ def _create_gauges(name: str, description: str, label_name: str, values: Mapping
     return family
 
 
+def _iterate_job_metrics(status: SiteStatus) -> Iterator[Metric]:
+    """The `job_*` gauges have no label and describe `status.job`. The `jobs_*` ones have a series per job."""
+    info = InfoMetricFamily(_PREFIX + "job", "The jobs that the leader offers to this site.")
+    for job in status.jobs:
+        activity = status.job_activities.get(job.job_id, "") if job.state == "running" and not job.abstention else ""
+        labels = {
+            "job_id": job.job_id,
+            "name": job.name,
+            "number": str(job.number or ""),
+            "revision": str(job.revision),
+            "state": job.state,
+            "signer": job.signer_name or "",
+            "dataset": job.settings.dataset,
+            "participation": job.abstention or ("failing" if activity.startswith(FAILURE_PREFIX) else "active"),
+        }
+        info.add_metric([], labels)
+    yield info
+    for name, description, get_value in _JOB_GAUGES:
+        if status.job is not None and (value := get_value(status.job)) is not None:
+            yield GaugeMetricFamily(f"{_PREFIX}job_{name}", description, value)
+        values = {job.job_id: value for job in status.jobs if (value := get_value(job)) is not None}
+        yield _create_gauges(f"jobs_{name}", description, "job_id", values)
+    waiting = {job.job_id: status.job_activities.get(job.job_id) == WORKER_WAIT_TEXT for job in status.jobs}
+    yield _create_gauges("jobs_waiting_for_worker", "Whether the job waits for a training worker.", "job_id", waiting)
+
+
 def _iterate_metrics(status: SiteStatus) -> Iterator[Metric]:
     gauges = [
         ("connected", "Whether the site has a session with a leader.", status.leader_id is not None),
         ("problems", "Errors other than those of connections and links.", len(status.problems)),
-        ("job_epsilon", "Privacy budget spent on the job.", status.job_epsilon),
+        ("reserved_epsilon", "Lifetime epsilon with the whole budgets of admitted jobs.", status.reserved_epsilon),
         ("lifetime_epsilon", "Privacy budget spent on all jobs with privacy.", status.lifetime_epsilon),
         ("unprotected_jobs", "Jobs without privacy, after which no epsilon holds.", status.unprotected_job_count),
         ("lifetime_epsilon_limit", "Privacy budget for all jobs.", status.lifetime_epsilon_limit),
     ]
-    if (job := status.job) is not None:
-        privacy = job.settings.privacy
-        labels = {"job_id": job.job_id, "name": job.settings.name, "revision": str(job.revision), "state": job.state}
-        yield InfoMetricFamily(_PREFIX + "job", "The current job.", labels | {"signer": job.signer_name or ""})
-        gauges += [
-            ("job_rounds", "Saved rounds of the job.", job.round_count),
-            ("job_planned_rounds", "Rounds after which the job ends.", job.settings.rounds),
-            ("job_epsilon_limit", "Privacy budget of the job.", privacy.epsilon if privacy.enabled else None),
-        ]
+    yield from _iterate_job_metrics(status)
     yield from (GaugeMetricFamily(_PREFIX + name, text, value) for name, text, value in gauges if value is not None)
     for name, text, count in (
         ("updates", "Masked updates sent.", status.update_count),

@@ -82,13 +82,27 @@ def _keep_replaced_version(model_path: Path, successor: JobProgress) -> None:
     write_durably(replaced_path, data)
 
 
-def write_model(data_directory: Path, model: GlobalModel) -> None:
-    """Calls must not overlap."""
-    create_directory(directory := data_directory / MODEL_DIRECTORY_NAME)
-    remove_temporary_files(directory)
-    paths, job_id = list_model_paths(data_directory), model.progress.job_id
-    next_number = max(map(_get_arrival_number, paths.values()), default=0) + 1
-    path = paths.get(job_id, directory / f"{next_number}-{time.time():.0f}-{job_id}.model")
-    if job_id in paths:
-        _keep_replaced_version(path, model.progress)
-    write_durably(path, model.digest + model.serialize())
+class ModelStore:
+    """The one writer of a data directory's models. Calls must not overlap."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        # By job ID, for the unfinished jobs that this object has written. Their files need not be found and read again.
+        self._written: dict[str, tuple[Path, int]] = {}
+
+    def write_model(self, model: GlobalModel) -> None:
+        create_directory(self._data_directory / MODEL_DIRECTORY_NAME)
+        path, round_count = self._written.pop(model.job_id, (None, 0))
+        if path is None or model.round_count < round_count:
+            path = self._prepare_path(model.progress)
+        write_durably(path, b"".join((model.digest, *model.iterate_parts())))
+        if not model.is_finished:
+            self._written[model.job_id] = path, model.round_count
+
+    def _prepare_path(self, progress: JobProgress) -> Path:
+        remove_temporary_files(directory := self._data_directory / MODEL_DIRECTORY_NAME)
+        if (path := (paths := list_model_paths(self._data_directory)).get(progress.job_id)) is not None:
+            _keep_replaced_version(path, progress)
+            return path
+        next_number = max(map(_get_arrival_number, paths.values()), default=0) + 1
+        return directory / f"{next_number}-{time.time():.0f}-{progress.job_id}.model"

@@ -16,7 +16,6 @@ from padsum.storage import compute_checksum, name_read_errors, path_exists, sync
 SENT_LOG_FILE_NAME = "sent.jsonl"
 FORMAT_VERSION = 1
 MAX_RECORD_BYTES = 300
-TAIL_BYTES = 32 * MAX_RECORD_BYTES
 
 # A "share" is a holder's response, which unmasks the sum. "saved" sends nothing: the round's sum includes the update.
 RecordKind = Literal["update", "resent update", "share", "saved"]
@@ -58,11 +57,11 @@ def iterate_records(data_directory: Path) -> Iterator[SentRecord | None]:
             yield from (_decode_line(line, path) for line in file if line.strip())
 
 
-def read_last_records(data_directory: Path) -> list[SentRecord]:
+def read_last_records(data_directory: Path, min_count: int = 32) -> list[SentRecord]:
     """Return the intact records of the file's tail, or of the whole file if the tail has none."""
     if path_exists(path := data_directory / SENT_LOG_FILE_NAME):
         with name_read_errors(path), path.open("rb") as file:
-            for offset in (max(file.seek(0, os.SEEK_END) - TAIL_BYTES, 0), 0):
+            for offset in (max(file.seek(0, os.SEEK_END) - min_count * MAX_RECORD_BYTES, 0), 0):
                 file.seek(offset)
                 # A line that is cut at `offset` could start at its nested array.
                 if records := list(

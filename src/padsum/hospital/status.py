@@ -9,6 +9,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import (
     Consent,
     SiteSettings,
+    get_dataset_directories,
     read_consent,
     read_site_settings,
 )
@@ -23,8 +24,12 @@ from padsum.protocol.messages import Abstention
 from padsum.storage import decode_with_checksum
 
 STATUS_FILE_NAME = "status.json"
+# In `DaemonStatus.job_activities`.
+FAILURE_PREFIX = "cannot contribute: "
+WORKER_WAIT_TEXT = "waiting for a training worker"
 
 DaemonState = Literal["running", "stopped", "not responding"]
+JobState = Literal["running", "queued", "paused or stopped", "finished"]
 
 
 class CoordinatorConnection(msgspec.Struct, frozen=True):
@@ -51,13 +56,32 @@ class SiteJob(msgspec.Struct, frozen=True):
     settings: JobSpec
     signer_name: str | None
     approval_code: str
-    state: Literal["running", "paused or stopped", "finished"]
+    state: JobState
     round_count: int
     is_paused: bool = False
     # Whether the signature of these settings was valid at this site, before a revocation or an expiry.
     has_former_signature: bool = False
     # Set while the job asks for the site's contribution to the feature statistic with this key.
     statistic_key: str = ""
+    number: int | None = None
+    cohort_size: int = 0  # The members of `settings.hospital_ids` that are in the roster.
+    # Only a SiteStatus has these. `epsilon` includes the next uploads, and needs a job with privacy.
+    abstention: Abstention | None = None
+    epsilon: float | None = None
+
+    @property
+    def name(self) -> str:
+        return self.settings.name
+
+    @property
+    def status(self) -> Literal["running", "queued", "paused", "stopped", "finished"]:
+        if self.state == "paused or stopped":
+            return "paused" if self.is_paused else "stopped"
+        return self.state
+
+    @property
+    def is_unfinished(self) -> bool:
+        return self.status not in ("stopped", "finished")
 
     @property
     def keeps_models(self) -> bool:
@@ -69,7 +93,10 @@ class _Versioned(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class DaemonStatus(_Versioned, frozen=True):
-    """The daemon serves this on loopback, and leaves it in STATUS_FILE_NAME. `wall_time` is 0 if it has never run."""
+    """The daemon serves this on loopback, and leaves it in STATUS_FILE_NAME. `wall_time` is 0 if it has never run.
+
+    `jobs` are those that the leader offers to this site, by number. `job` is the last unfinished one, or else the last.
+    """
 
     wall_time: float = 0.0
     metrics_port: int | None = None
@@ -83,10 +110,13 @@ class DaemonStatus(_Versioned, frozen=True):
     job: SiteJob | None = None
     sent_bytes: int = 0
     has_unreadable_decisions: bool = False
+    jobs: tuple[SiteJob, ...] = ()
+    # By job ID: what the site does for a running job, or why it cannot contribute.
+    job_activities: dict[str, str] = {}
 
 
 class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
-    """The epsilons include the ledger's reservation for the next uploads. `job_epsilon` needs a job with privacy.
+    """The epsilons include the ledger's reservation for the next uploads. `abstention` and `job_epsilon` are `job`'s.
 
     `lifetime_epsilon` covers the jobs with privacy, so it is a guarantee only while `unprotected_job_count` is 0.
     """
@@ -106,17 +136,24 @@ class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
     unprotected_job_count: int = 0
     # These count at their whole budgets, until `padsum site confirm-ledger`.
     uncertain_job_ids: tuple[str, ...] = ()
+    # With the whole budget of each admitted job that has not ended.
+    reserved_epsilon: float = 0.0
+    datasets: tuple[str, ...] = ()
+    trainers: tuple[str, ...] = ()
+    min_cohort_size: int = 0
 
 
 def read_stored_status(config: HospitalConfig) -> DaemonStatus:
     """A damaged file counts as none: the daemon derives all of it again."""
     path = config.data_directory / STATUS_FILE_NAME
     try:
-        return decode_with_checksum(path.read_bytes(), DaemonStatus, msgspec.json)
+        status = decode_with_checksum(path.read_bytes(), DaemonStatus, msgspec.json)
     except FileNotFoundError:
         return DaemonStatus()
     except msgspec.DecodeError as error:
         return DaemonStatus(problems=(f"{path} is damaged: {error}",))
+    # Releases up to 0.4.0 stored only `job`.
+    return status if status.jobs or status.job is None else replace(status, jobs=(status.job,))
 
 
 def get_status_path(config: HospitalConfig) -> str:
@@ -137,31 +174,40 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     totals = read_totals(config.data_directory)
     # A running daemon has taken over the data set's copies.
     ledger = open_ledger(config, includes_dataset=daemon_state != "running")
-    job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
-    if job is not None and job.settings.privacy.enabled:
-        job_cost = ledger.get_account(job.job_id).spent_cost
-        job_epsilon = compute_epsilon(job_cost, job.settings.privacy.delta)
-    fields = msgspec.structs.asdict(daemon)
+
+    def complete_job(job: SiteJob) -> SiteJob:
+        privacy, cost = job.settings.privacy, ledger.get_account(job.job_id).spent_cost
+        return replace(
+            job,
+            abstention=find_abstention(consent, settings.require_approval, job.job_id, job.approval_code),
+            epsilon=compute_epsilon(cost, privacy.delta) if privacy.enabled else None,
+        )
+
+    job, privacy = daemon.job and complete_job(daemon.job), config.learning.privacy
+    fields = msgspec.structs.asdict(replace(daemon, job=job, jobs=tuple(map(complete_job, daemon.jobs))))
     fields["sent_bytes"] = max(daemon.sent_bytes, totals.sent_bytes)
     if daemon_state != "running":
-        fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None}
+        fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None, "job_activities": {}}
     if consent.has_unaccepted_limits:
         fields["problems"] += ("node.toml protects less than the defaults; see `padsum limits`",)
-    job_fields = (None, "") if job is None else (job.job_id, job.approval_code)
     return SiteStatus(
         **fields,
         name=config.name,
         federation_name=config.roster.federation_name,
         daemon_state=daemon_state,
-        abstention=find_abstention(consent, settings.require_approval, *job_fields),
+        abstention=find_abstention(consent, False, None, "") or (job.abstention if job else None),
         requires_approval=settings.require_approval or consent.has_unaccepted_limits,
         update_count=totals.update_count,
         saved_count=totals.saved_count,
         saved_round_id=totals.saved_round_id,
         update_bytes=totals.update_bytes,
-        job_epsilon=job_epsilon,
+        job_epsilon=job.epsilon if job else None,
         lifetime_epsilon=compute_epsilon(ledger.get_lifetime_cost(), privacy.delta),
         lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
         unprotected_job_count=len(ledger.list_unprotected_jobs()),
         uncertain_job_ids=tuple(key for key, account in ledger.accounts.items() if account.state == "uncertain"),
+        reserved_epsilon=compute_epsilon(ledger.committed_cost, privacy.delta),
+        datasets=tuple(get_dataset_directories(config, settings)),
+        trainers=settings.get_trainers(config.learning.trainer),
+        min_cohort_size=settings.min_cohort_size,
     )

@@ -1,6 +1,7 @@
 """Whether a hospital accepts a job: the operator's signature, and the hospital's own settings and data."""
 
 import math
+from collections.abc import Collection
 from datetime import UTC, datetime
 
 import msgspec
@@ -9,11 +10,10 @@ from cryptography import x509
 from padsum.datasets.dataset import DataError, Dataset, check_patients
 from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict
 from padsum.errors import PadsumError
-from padsum.learning.job import JobSpec
+from padsum.learning.job import DEFAULT_DATASET_NAME, JobSpec, PrivacySettings, describe_dataset
 from padsum.learning.model import REPLAY_ONLY_MESSAGE, GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import COST_TOLERANCE, JobProgress
-from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import JobStatement, SignedJob
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import get_common_name, verify_operator_signature
@@ -26,12 +26,8 @@ class JobRefusedError(PadsumError):
     """This hospital takes no part in the job as it stands. The message names the setting."""
 
 
-def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
-    """Return the signed statement, if `progress` has its ID, revision, settings and budget.
-
-    With `trust=None` the signature itself is not checked.
-    """
-    signed_job = progress.signed_job
+def verify_signature(signed_job: SignedJob | None, trust: Trust | None) -> JobStatement:
+    """Return the signed statement. With `trust=None` the signature itself is not checked."""
     unsigned_error = JobRefusedError("no operator has signed the job; sign it with `padsum job update`")
     if signed_job is None:
         raise unsigned_error
@@ -42,7 +38,12 @@ def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
             verify_operator_signature(signed_job.signature, "job", signed_job.content, *trust)
         except ProtocolError as error:
             raise JobRefusedError(str(error)) from error
-    statement = signed_job.decode_statement()
+    return signed_job.decode_statement()
+
+
+def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
+    """Return the signed statement, if `progress` has its ID, revision, settings and budget."""
+    statement = verify_signature(progress.signed_job, trust)
     for name in ("job_id", "revision", "job"):
         # Encodings are compared, because a trainer option may be NaN.
         if msgspec.msgpack.encode(getattr(progress, name)) != msgspec.msgpack.encode(getattr(statement, name)):
@@ -57,7 +58,7 @@ class JobVerifier:
     """Verifies each model version, and each signature once per roster."""
 
     def __init__(self, trust: Trust | None) -> None:
-        self._trust = trust
+        self.trust = trust
         self._verified_progress: JobProgress | None = None
 
     def verify_model(self, model: GlobalModel) -> None:
@@ -65,14 +66,14 @@ class JobVerifier:
         if progress is verified and progress.round_count:
             return
         is_signature_known = verified is not None and verified.signed_job == progress.signed_job
-        signed_digest = verify_progress(progress, None if is_signature_known else self._trust).parameter_digest
+        signed_digest = verify_progress(progress, None if is_signature_known else self.trust).parameter_digest
         if signed_digest and not progress.round_count and not _has_signed_parameters(model, signed_digest):
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
         self._verified_progress = progress
 
     def check_expiry(self, signed_job: SignedJob) -> None:
         """Call for a verified statement that this hospital has not accepted yet. A signature proves no time."""
-        if self._trust is None or signed_job.signature is None:
+        if self.trust is None or signed_job.signature is None:
             return
         certificate = x509.load_der_x509_certificate(signed_job.signature.certificate)
         if (expires_at := certificate.not_valid_after_utc) < datetime.now(UTC):
@@ -110,17 +111,22 @@ def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
 
 
 def check_compatibility(
-    job: JobSpec, settings: LearningSettings, dataset: Dataset | None, trainer: object | None
+    job: JobSpec, privacy: PrivacySettings, trainers: Collection[str], dataset: Dataset | None, trainer: object | None
 ) -> None:
-    """`trainer` is the object that replaces `settings.trainer`, if there is one."""
-    if name := job.privacy.find_weaker_key(settings.privacy):
-        job_value, own_value = (
-            msgspec.json.encode(getattr(item, name)).decode() for item in (job.privacy, settings.privacy)
-        )
+    """`privacy` and `trainers` are what the site permits. A `trainer` object replaces the job's plug-in."""
+    if name := job.privacy.find_weaker_key(privacy):
+        job_value, own_value = (msgspec.json.encode(getattr(item, name)).decode() for item in (job.privacy, privacy))
         raise JobRefusedError(
             f"job.privacy.{name}={job_value} is weaker than this hospital's learning.privacy.{name}={own_value}"
         )
-    own_values: dict[str, object] = {} if trainer else {"trainer": settings.trainer}
+    if not trainer and job.trainer not in trainers:
+        permitted = " and ".join(map(repr, trainers)) or "empty list of trainers"
+        raise JobRefusedError(f"job.trainer={job.trainer!r} differs from this hospital's {permitted}")
+    if dataset is None and job.dataset != DEFAULT_DATASET_NAME:
+        raise JobRefusedError(
+            f"this hospital has no data set for job.dataset={job.dataset!r}; see `padsum site add-dataset`"
+        )
+    own_values: dict[str, object] = {}
     if trainer and job.has_builtin_head:
         own_values["trainer"] = type(trainer).__name__
     if job.has_data:
@@ -141,6 +147,6 @@ def check_compatibility(
         raise JobRefusedError(conflict)
     if job.privacy.enabled:
         try:
-            check_patients(dataset, "learning.data")
+            check_patients(dataset, describe_dataset(job.dataset))
         except DataError as error:
             raise JobRefusedError(str(error)) from error

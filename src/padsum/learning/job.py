@@ -275,6 +275,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return (1 << (self.bits - 1)) - 1
 
 
+def describe_dataset(name: str) -> str:
+    return "learning.data" if name == DEFAULT_DATASET_NAME else f"the data set {name!r}"
+
+
 def check_dataset_name(key: str, name: str) -> None:
     if not _DATASET_NAME_PATTERN.fullmatch(name):
         raise ConfigError(f"{key}={name!r} must be 1 to 64 ASCII letters, digits, - or _, and start with no - or _")

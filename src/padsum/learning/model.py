@@ -131,18 +131,21 @@ class GlobalModel:
     @cached_property
     def digest(self) -> bytes:
         hasher = hashlib.sha256()
-        for part in self._iterate_parts():
+        for part in self.iterate_parts():
             hasher.update(part)
         return hasher.digest()
 
     def serialize(self) -> bytes:
-        return b"".join(self._iterate_parts())
+        return b"".join(self.iterate_parts())
 
     def describe_job(self) -> bytes:
+        return msgspec.msgpack.encode(self.build_description())
+
+    def build_description(self) -> JobDescription:
         progress = self.progress
         signed_job = progress.signed_job or sign_statement(_get_statement(progress), None)
         statistic_key = progress.statistic_key if progress.kind == "centering" else ""
-        return msgspec.msgpack.encode(JobDescription(signed_job, statistic_key, self.is_finished))
+        return JobDescription(signed_job, statistic_key, self.is_finished)
 
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         planned = encoding.plan_encoding(self.progress, honest_count)
@@ -265,7 +268,7 @@ class GlobalModel:
             lengths[STATISTIC_NAME] = get_packed_length(self.job.feature_count, origin.direction_count)
         return lengths
 
-    def _iterate_parts(self) -> Iterator[bytes | memoryview]:
+    def iterate_parts(self) -> Iterator[bytes | memoryview]:
         """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""
         # The last byte is the header of the empty map `arrays`, whose low bits hold the entry count.
         header = msgspec.msgpack.encode(_StoredModel(FORMAT_VERSION, self.progress, {}))
@@ -302,7 +305,7 @@ class ReplayedModel(GlobalModel):
     def _get_expected_lengths(self) -> dict[str, int]:
         return self.frozen.get_expected_lengths()
 
-    def _iterate_parts(self) -> Iterator[bytes | memoryview]:
+    def iterate_parts(self) -> Iterator[bytes | memoryview]:
         yield self.frozen.serialize()
 
 

@@ -14,6 +14,7 @@ from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.settings import LearningSettings
+from padsum.learning.site import LearningSite
 from padsum.learning.trainer import Plugin
 from padsum.masking.policy import create_policy
 from padsum.masking.task import IntegerVector
@@ -58,13 +59,14 @@ def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugins: Sequ
     """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
-    contributors = [
-        Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset), plugin)
-        for index, (dataset, plugin) in enumerate(zip(datasets, cycle(plugins or [None])))
-    ]
-    for contributor in contributors:
-        contributor.hospital_count = len(datasets)
-    return contributors
+
+    def create_contributor(hospital_id: int, dataset: Dataset, plugin: Plugin | None) -> Contributor:
+        site_datasets = {job.dataset: assume_one_image_per_patient(dataset)}
+        site = LearningSite(settings, policy, None, hospital_id, site_datasets, lambda _: plugin)
+        site.simulated_hospital_count = len(datasets)
+        return Contributor(site)
+
+    return list(map(create_contributor, range(len(datasets)), datasets, cycle(plugins or [None])))
 
 
 def simulate_rounds(
@@ -137,7 +139,7 @@ def simulate_rounds(
             total += contributors[hospital_id].encode(contribution, model, encoding, honest_count)
             contributors[hospital_id].record_round_outcome(included=True)
             if model.is_release(encoding):
-                contributors[hospital_id].statistics.record_release(b"")
+                contributors[hospital_id].site.statistics.record_release(b"")
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)
         is_rejected = next_model.rejected_round_id == round_id

@@ -1,6 +1,7 @@
 """At a hospital: adapts a stored model to the site's own data set. Nothing leaves the site."""
 
 from padsum.config.nodes import HospitalConfig
+from padsum.config.site import get_dataset_directories, read_site_settings
 from padsum.datasets.dataset import DataError, Dataset, load_dataset
 from padsum.errors import ConfigError
 from padsum.formatting import replace_control_characters
@@ -16,11 +17,13 @@ from padsum.operations.site_results import SiteResults
 
 
 async def personalize_job(config: HospitalConfig, job_reference: str | None) -> tuple[Personalization, Dataset]:
-    if config.learning.data is None:
+    if not (directories := get_dataset_directories(config, read_site_settings(config.bundle_directory))):
         raise ConfigError(f"{config.name} has no data set: learning.data is not set")
     source = SiteResults(config)
     model = load_model((await source.get_model(job_number=await find_job_number(source, job_reference))).model)
-    dataset = load_dataset(config.learning.data)
+    if model.job.dataset not in directories:
+        raise ConfigError(f"{config.name} has no data set for job.dataset={model.job.dataset!r}")
+    dataset = load_dataset(directories[model.job.dataset])
     for name, value in get_data_fields(model.job, dataset).items():
         if getattr(model.job, name) != value:
             raise DataError(f"job.{name}={getattr(model.job, name)!r} differs from this hospital's {value!r}")

@@ -10,7 +10,7 @@ from pathlib import Path
 from padsum.config.nodes import HospitalConfig, NodeConfig, OperatorConfig
 from padsum.config.site import read_site_settings
 from padsum.errors import ConfigError, PadsumError
-from padsum.hospital.ledger_copies import get_copy_directory
+from padsum.hospital.ledger_copies import list_copy_directories
 from padsum.operations.site import change_settings
 from padsum.operations.systemd import build_unit, get_unit_name
 from padsum.storage import create_directory, write_durably
@@ -37,9 +37,10 @@ def install_service(config: NodeConfig, user_name: str) -> str:
     except KeyError:
         _run_command("useradd", "--system", "--user-group", "--shell", "/usr/sbin/nologin", "--", user_name)
     _run_command("chown", "--recursive", "--", f"{user_name}:", bundle_directory)
-    if isinstance(config, HospitalConfig) and (directory := get_copy_directory(config)) and directory.parent.is_dir():
-        create_directory(directory)
-        _run_command("chown", "--recursive", "--", f"{user_name}:", str(directory.absolute()))
+    for directory in list_copy_directories(config) if isinstance(config, HospitalConfig) else ():
+        if directory.parent.is_dir():
+            create_directory(directory)
+            _run_command("chown", "--recursive", "--", f"{user_name}:", str(directory.absolute()))
     _run_command("runuser", "--user", user_name, "--", *PADSUM_COMMAND, "doctor", bundle_directory, "--offline")
     write_durably(UNIT_DIRECTORY / unit_name, unit.encode())
     (UNIT_DIRECTORY / unit_name).chmod(0o644)

@@ -40,8 +40,9 @@ from padsum.hospital.status import (
     get_status_path,
     read_stored_status,
 )
-from padsum.hospital.status_text import format_job
+from padsum.hospital.status_text import format_cohort, format_job
 from padsum.legacy.decisions import CONSENT_FILE_NAME
+from padsum.operations.job_selection import select_job
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.storage import encode_with_checksum, path_exists
 
@@ -82,9 +83,11 @@ def write_settings(transaction: Transaction, bundle_directory: Path, changes: di
     """A value of None in `changes` leaves its key as it is."""
     if changes := {key: value for key, value in changes.items() if value is not None}:
         settings = SiteSettings(**msgspec.structs.asdict(read_site_settings(bundle_directory)) | changes)
-        transaction.write_file(bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings)))
-        if "require_approval" in changes:
-            decisions = replace(_collect_decisions(bundle_directory), requires_approval=settings.require_approval)
+        transaction.write_file(
+            bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings, bundle_directory.absolute()))
+        )
+        if changes.keys() & {"require_approval", "min_cohort_size"}:
+            decisions = _build_decisions(read_consent(bundle_directory), settings)
             _write_decisions(transaction, bundle_directory, decisions)
 
 
@@ -97,7 +100,7 @@ def write_consent(transaction: Transaction, bundle_directory: Path, change: Call
     try:
         decisions = _collect_decisions(bundle_directory)
     except VanishedDecisionsError:
-        decisions = Decisions(Consent("paused"), read_site_settings(bundle_directory).require_approval)
+        decisions = _build_decisions(Consent("paused"), read_site_settings(bundle_directory))
     _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
 
 
@@ -111,8 +114,11 @@ def pin_decisions(bundle_directory: Path) -> None:
 
 
 def _collect_decisions(bundle_directory: Path) -> Decisions:
-    consent, settings = read_consent(bundle_directory), read_site_settings(bundle_directory)
-    return Decisions(consent, settings.require_approval)
+    return _build_decisions(read_consent(bundle_directory), read_site_settings(bundle_directory))
+
+
+def _build_decisions(consent: Consent, settings: SiteSettings) -> Decisions:
+    return Decisions(consent, settings.require_approval, settings.min_cohort_size)
 
 
 def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions: Decisions) -> None:
@@ -124,10 +130,27 @@ def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"]
     def change_state(consent: Consent) -> Consent:
         if consent.state == "left" and state != "left" and not rejoins:
             raise ConfigError(f"{config.name} has left; `padsum site resume --rejoin` undoes that")
-        return replace(consent, state=state)
+        return replace(consent, state=state, paused_job_ids=() if state == "active" else consent.paused_job_ids)
 
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(transaction, config.bundle_directory, change_state)
+
+
+def pause_job(config: HospitalConfig, job_reference: str, *, is_paused: bool) -> SiteJob:
+    job = read_job(config, job_reference)
+
+    def change_pauses(consent: Consent) -> Consent:
+        if not is_paused and consent.state != "active":
+            command = "padsum site resume" + " --rejoin" * (consent.state == "left")
+            raise ConfigError(
+                f"{config.name} has {consent.state} for all jobs; only `{command}` without --job ends that"
+            )
+        other_ids = tuple(job_id for job_id in consent.paused_job_ids if job_id != job.job_id)
+        return replace(consent, paused_job_ids=other_ids + (job.job_id,) * is_paused)
+
+    with open_transaction(config.bundle_directory) as transaction:
+        write_consent(transaction, config.bundle_directory, change_pauses)
+    return job
 
 
 def flush_daemon(config: HospitalConfig) -> None:
@@ -135,15 +158,32 @@ def flush_daemon(config: HospitalConfig) -> None:
     call_daemon(config, "POST", 6 * STATUS_TIMEOUT_S)
 
 
-def read_job(config: HospitalConfig) -> SiteJob:
+def read_jobs(config: HospitalConfig) -> tuple[SiteJob, ...]:
     """A decision rests on the daemon's owner-only file, not on a reply from a port that any local user could bind."""
     try:
         flush_daemon(config)
     except PadsumError as error:
         raise PadsumError(f"the current job is unknown, because {error}; `padsum site pause` stops every job") from None
-    if (job := read_stored_status(config).job) is None:
+    if not (jobs := read_stored_status(config).jobs):
         raise PadsumError(f"{config.name} has received no job")
-    return job
+    return jobs
+
+
+def read_job(config: HospitalConfig, job_reference: str | None = None) -> SiteJob:
+    return select_job(read_jobs(config), job_reference)
+
+
+def _select_by_code(
+    config: HospitalConfig, code: str | None, job_reference: str | None, get_code: Callable[[SiteJob], str]
+) -> SiteJob:
+    """An approval's code identifies its job, so that needs no `job_reference`."""
+    if code is None:
+        return read_job(config, job_reference)
+    for job in read_jobs(config) if job_reference is None else [read_job(config, job_reference)]:
+        if get_code(job) == code.strip().lower():
+            return job
+    subject = "a current job" if job_reference is None else f"job={job_reference!r}"
+    raise ConfigError(f"code={code!r} is not that of {subject}, which may have changed; run `padsum site review` again")
 
 
 def _build_settings_table(job: SiteJob) -> Table:
@@ -157,24 +197,18 @@ def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
     new = old = flatten_table(_build_settings_table(job))
     if approvals := [item for item in decisions if item.is_approved and item.job_id == job.job_id]:
         old = flatten_table(approvals[-1].job)
-    lines = [f"Job {format_job(job)}"]
+    lines = [f"Job {format_job(job)}", f"Cohort: {format_cohort(job)}"]
     for key in new | old:
         change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
         lines.append(replace_control_characters(f"  {key} = {msgspec.json.encode(new.get(key)).decode()}{change}"))
     return "\n".join(lines)
 
 
-def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
-    """Approve the current job if it has `approval_code`, or with None refuse it."""
-    job = read_job(config)
-    if approval_code is not None:
-        if job.signer_name is None:
-            raise PadsumError(f"job {format_job(job)}, cannot be approved")
-        if approval_code.strip().lower() != job.approval_code:
-            raise ConfigError(
-                f"code={approval_code!r} is not that of the current job, which may have changed; "
-                "run `padsum site review` again"
-            )
+def decide_job(config: HospitalConfig, approval_code: str | None, job_reference: str | None = None) -> SiteJob:
+    """Approve the job that has `approval_code`, or with None refuse the selected one."""
+    job = _select_by_code(config, approval_code, job_reference, lambda job: job.approval_code)
+    if approval_code is not None and job.signer_name is None:
+        raise PadsumError(f"job {format_job(job)}, cannot be approved")
     is_approved = approval_code is not None
     _add_decision(
         config, JobDecision(job.job_id, job.approval_code, is_approved, time.time(), _build_settings_table(job))
@@ -182,13 +216,12 @@ def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
     return job
 
 
-def decide_statistic(config: HospitalConfig, approval_code: str | None) -> str:
-    """Approve the feature statistic that the current job asks for, or with None refuse it. Return its key."""
-    if not (key := read_job(config).statistic_key):
-        raise PadsumError("the current job asks for no feature statistic")
+def decide_statistic(config: HospitalConfig, approval_code: str | None, job_reference: str | None = None) -> str:
+    """Approve the feature statistic that a job asks for, or with None refuse it. Return its key."""
+    job = _select_by_code(config, approval_code, job_reference, lambda job: compute_statistic_code(job.statistic_key))
+    if not (key := job.statistic_key):
+        raise PadsumError(f"job {format_job(job)}, asks for no feature statistic")
     code = compute_statistic_code(key)
-    if approval_code is not None and approval_code.strip().lower() != code:
-        raise ConfigError(f"code={approval_code!r} is not that of the statistic; run `padsum site review` again")
     # The key has a slash, so it equals no job's ID.
     _add_decision(config, JobDecision(key, code, approval_code is not None, time.time(), {}))
     return key

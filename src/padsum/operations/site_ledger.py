@@ -4,15 +4,18 @@ from collections.abc import Callable, Collection
 from contextlib import ExitStack
 
 from padsum.config.nodes import HospitalConfig
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import PadsumError
 from padsum.hospital.ledger_copies import open_ledger
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.accounts import JobAccount
+from padsum.operations.site_results import find_job_id
 from padsum.storage import lock_directory
 
 
-def confirm_charges(config: HospitalConfig, job_ids: Collection[str], review_changes: Callable[[str], None]) -> int:
-    """Lower `job_ids`, by default all jobs, to the site's own charges. Return how many have changed.
+def confirm_charges(
+    config: HospitalConfig, job_references: Collection[str], review_changes: Callable[[str], None]
+) -> int:
+    """Lower the selected jobs, by default all jobs, to the site's own charges. Return how many have changed.
 
     `review_changes` gets their description first, and may raise.
     """
@@ -22,8 +25,7 @@ def confirm_charges(config: HospitalConfig, job_ids: Collection[str], review_cha
         except PadsumError as error:
             raise PadsumError(f"{error}; stop the hospital first") from None
         ledger, delta = open_ledger(config), config.learning.privacy.delta
-        if unknown_ids := sorted(set(job_ids) - ledger.accounts.keys()):
-            raise ConfigError(f"--job={unknown_ids[0]} is no job ID in the ledger of {config.name}")
+        job_ids = [item if item in ledger.accounts else find_job_id(config, item) for item in job_references]
         lines = []
         for job_id in job_ids or ledger.accounts:
             account = ledger.get_account(job_id)

@@ -1,9 +1,10 @@
 """The jobs and models in a hospital's data directory, with the interface of `coordinator.archive.Archive`."""
 
+import asyncio
 import contextlib
 import logging
-import math
 from pathlib import Path
+from typing import Any
 
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import read_consent
@@ -13,6 +14,7 @@ from padsum.hospital.model_store import get_arrival_time, list_model_paths, list
 from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
+from padsum.operations.job_selection import select_job
 from padsum.operations.site import flush_daemon, read_daemon_status
 
 _NO_ROUNDS_MESSAGE = "a hospital keeps each job's latest and best model; single rounds need an operator's bundle"
@@ -22,27 +24,37 @@ logger = logging.getLogger(__name__)
 
 def _number_jobs(paths: list[Path]) -> dict[int, Path]:
     """`paths` are in the order of arrival. A job loses its number if a recovery has given that to a later job."""
-    numbered_paths, later_number = [], math.inf
+    numbered_paths, later_numbers = [], set()
     for handle, path in enumerate(reversed(paths), 1):
         number = None
         # One damaged file must not hide the other jobs.
         with contextlib.suppress(PadsumError):
             signed_job = load_model(read_model(path)).progress.signed_job
             number = None if signed_job is None else signed_job.decode_statement().job_number
-        if number and number < later_number:
-            later_number = number
+        if number and number not in later_numbers:
+            later_numbers.add(number)
             numbered_paths.append((number, path))
         else:
             numbered_paths.append((-handle, path))
         for age, replaced_path in enumerate(list_replaced_paths(path), 1):
             numbered_paths.append((-handle - age * len(paths), replaced_path))
-    return dict(reversed(numbered_paths))
+    # Jobs may arrive in any order.
+    numbered = iter(sorted(item for item in numbered_paths if item[0] > 0))
+    return dict(next(numbered) if item[0] > 0 else item for item in reversed(numbered_paths))
 
 
 def _has_left(config: HospitalConfig) -> bool:
     with contextlib.suppress(ConfigError):
         return read_consent(config.bundle_directory).state == "left"
     return False
+
+
+def find_job_id(config: HospitalConfig, job_reference: str) -> str:
+    """Resolve the number, ID or name of a current job, or of one whose model the site has stored."""
+    current_jobs = {job.job_id: job for job in read_daemon_status(config)[0].jobs}
+    stored_jobs = [job for job in asyncio.run(SiteResults(config).list_jobs()) if job.job_id not in current_jobs]
+    jobs: list[Any] = [*stored_jobs, *current_jobs.values()]
+    return select_job(jobs, job_reference).job_id or ""
 
 
 class SiteResults:
@@ -110,6 +122,6 @@ class SiteResults:
         raise ConfigError(_NO_ROUNDS_MESSAGE)
 
     def _get_job_status(self, job_id: str) -> ListedStatus:
-        if (job := self._status.job) is None or job.job_id != job_id:
+        if (job := next((job for job in self._status.jobs if job.job_id == job_id), None)) is None:
             return "ended"
         return "running" if job.state == "running" else "paused" if job.is_paused else "stopped"

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from padsum.config.nodes import HospitalConfig, NodeConfig, list_listen_addresses
 from padsum.errors import ConfigError
-from padsum.hospital.ledger_copies import get_copy_directory
+from padsum.hospital.ledger_copies import list_copy_directories
 
 INSTALL_DIRECTORY = Path("/var/lib/padsum")
 DEFAULT_COMMAND = ("/opt/padsum/bin/padsum",)
@@ -102,10 +102,12 @@ WantedBy=multi-user.target
 
 def _build_ledger_directive(config: NodeConfig) -> str:
     """A data set may have any path, so it is quoted. The prefix "-" lets the unit start while it is missing."""
-    directory = get_copy_directory(config) if isinstance(config, HospitalConfig) else None
-    if directory is None or directory.resolve().is_relative_to(config.bundle_directory.resolve()):
-        return ""
-    return f"ReadWritePaths={json.dumps(f'-{directory.resolve()}', ensure_ascii=False).replace('%', '%%')}\n"
+    directories = list_copy_directories(config) if isinstance(config, HospitalConfig) else []
+    return "".join(
+        f"ReadWritePaths={json.dumps(f'-{directory}', ensure_ascii=False).replace('%', '%%')}\n"
+        for directory in map(Path.resolve, directories)
+        if not directory.is_relative_to(config.bundle_directory.resolve())
+    )
 
 
 def list_external_directories(config: NodeConfig) -> list[Path]:

@@ -40,7 +40,7 @@ def run_job(model, dropout_count=0):
     for saved in simulate_rounds(model, contributors, Participation(dropout_count)):
         costs = costs.add_round(saved.base_model.get_round_cost(saved.encoding), saved.exact_values)
     logged_cost = costs.select_site_costs([0])[model.job_id].costs["train"]
-    return saved.model, contributors[0].ledger.get_job_cost("train", model.job_id), logged_cost
+    return saved.model, contributors[0].site.budget.ledger.get_job_cost("train", model.job_id), logged_cost
 
 
 def test_the_statistic_and_the_training_of_either_job_fit_into_one_budget():
@@ -107,9 +107,9 @@ def test_one_charge_covers_no_roster_that_could_reveal_a_second_sum(tmp_path, ad
 
     def start_site(hospital_ids):
         members = tuple(Member(key, f"hospital-{key}", bytes([key]) * 32) for key in hospital_ids)
-        site = build_contributor(tmp_path)
-        site.set_trust(AUTHORITY.certificate, Roster("test", 1, members, (), hospital_ids.stop))
-        return site
+        contributor = build_contributor(tmp_path)
+        contributor.site.set_trust(AUTHORITY.certificate, Roster("test", 1, members, (), hospital_ids.stop))
+        return contributor
 
     model, next_model = (create_model(build_job(), signer=create_operator_signer()) for _ in range(2))
     upload_update(start_site(range(40)), model)
@@ -139,7 +139,7 @@ def test_two_heads_on_one_encoder_share_their_center():
 def test_after_its_release_a_site_sends_only_noise_in_any_job(weight_limit):
     contributor = build_contributor(dataset=build_dataset())
     upload_update(contributor, create_model(build_job()))
-    contributor.statistics.record_release(b"")
+    contributor.site.statistics.record_release(b"")
     model = create_model(build_job())
     assert contributor.get_weight(model) == 0
     with pytest.raises(PadsumError, match="already contributed"):

@@ -29,7 +29,7 @@ def test_failure_is_charged_and_ready_at_the_signed_duration(tmp_path, fault):
         contribution = contributor.compute(model)
         assert {contributor.choose_duration(contribution, duration_s) for duration_s in (0.01, 5, 590)} == {600}
         assert contribution.values.any() != bool(fault)
-        assert any(contributor.local_problems.values()) == bool(fault)
+        assert bool(contributor.local_problem) == bool(fault)
         assert len(contributor.encode(contribution, model)) == model.task.length
         assert contributor.ledger.get_job_cost("train", model.progress.job_id) > 0
 
@@ -68,7 +68,7 @@ def test_end_of_a_job_ends_its_running_call(tmp_path, settings):
         future = executor.submit(contributor.compute, model)
         wait_until((tmp_path / "0.pids").exists, "the trainer hung")
         next_model = create_faulty_model(tmp_path, "", training_s=600.0, **settings)
-        contributor.retain_jobs({next_model.progress.job_id})
+        contributor.site.plugins.retain_jobs({next_model.progress.job_id})
         wait_for_trainer_exit(tmp_path)
         # An error would show that the call was still running.
         assert (future.exception(60) is None) == model.job.privacy.enabled
@@ -80,7 +80,7 @@ def test_no_update_from_before_a_stop_is_sent_if_the_job_returns(tmp_path):
     with closing(build_contributor(trainer=IMPORT_PATH)) as contributor:
         contribution = contributor.compute(model)
         for job_ids in ((), {model.progress.job_id}):
-            contributor.retain_jobs(job_ids)
+            contributor.site.plugins.retain_jobs(job_ids)
         with pytest.raises(PadsumError, match="was stopped"):
             contributor.encode(contribution, model)
 

@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 
 from padsum.datasets.writer import save_dataset
-from padsum.learning.contributor import create_contributor
+from padsum.hospital.datasets import DatasetCatalog
+from padsum.learning.contributor import Contributor
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.settings import LearningSettings
+from padsum.learning.site import LearningSite
 from padsum.learning.trainer import TrainerContext, TrainerError
 from padsum.masking.policy import create_policy
 from tests.support.learning import build_dataset, build_job
@@ -40,8 +42,9 @@ def compute_update(tmp_path):
     save_dataset(tmp_path / "dataset", build_dataset(20))
     settings = LearningSettings(tmp_path / "dataset", f"{tmp_path}/changing.py:Trainer", min_training_s=60)
     job = build_job(trainer=settings.trainer)
-    with closing(create_contributor(settings, create_policy(40), tmp_path / "data", 0)) as contributor:
-        yield lambda: contributor.compute(create_model(job, np.zeros(1, np.float32))).values.tolist()
+    with closing(LearningSite(settings, create_policy(40), tmp_path, 0, {})) as site:
+        DatasetCatalog(site, {job.dataset: settings.data}, lambda: None)
+        yield lambda: Contributor(site).compute(create_model(job, np.zeros(1, np.float32))).values.tolist()
 
 
 def test_plugin_reads_the_data_set_that_a_new_import_has_replaced(tmp_path, compute_update):

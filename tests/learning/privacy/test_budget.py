@@ -81,10 +81,10 @@ def test_upload_is_scaled_to_what_it_is_charged():
     model = create_model(replace(create_vector_job(100, rounds=1), privacy=privacy))
     contributor = build_contributor(trainer=ConstantTrainer(1), privacy=privacy, lifetime_epsilon=400)
     for _ in range(8):
-        cost = contributor.get_remaining_cost()
+        cost = -contributor.ledger.get_lifetime_cost()
         round_encoding = model.plan_encoding(10, contributor.get_weight(model))
         norm = upload_update(contributor, model, round_encoding)[:100].sum() * model.build_quantizer().step / 10
-        cost -= contributor.get_remaining_cost()
+        cost += contributor.ledger.get_lifetime_cost()
         assert norm == pytest.approx(np.sqrt(cost / model.progress.max_round_cost), abs=0.2)
     assert cost < 0.01 * model.progress.max_round_cost
 
@@ -142,11 +142,11 @@ def test_probe_costs_no_budget_and_no_round_and_carries_no_update():
     privacy = PrivacySettings(epsilon=400)
     model = create_model(replace(create_vector_job(100, rounds=1), privacy=privacy))
     contributor = build_contributor(trainer=ConstantTrainer(1), privacy=privacy, lifetime_epsilon=400)
-    round_encoding, remaining_cost = model.plan_encoding(10, PROBE_LIMIT), contributor.get_remaining_cost()
+    round_encoding, spent_cost = model.plan_encoding(10, PROBE_LIMIT), contributor.ledger.get_lifetime_cost()
     symbols = upload_update(contributor, model, round_encoding)
     assert abs(symbols[:100].sum() * model.build_quantizer().step / 10) < 0.2
     next_model = model.apply_aggregate(symbols.astype(np.int32), RoundSummary(1, 14, 1, round_encoding))
-    assert contributor.get_remaining_cost() == remaining_cost
+    assert contributor.ledger.get_lifetime_cost() == spent_cost
     assert (next_model.round_count, next_model.progress.spent_costs) == (0, {})
     assert next_model.parameters is model.parameters
 

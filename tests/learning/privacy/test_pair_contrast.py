@@ -101,6 +101,6 @@ def test_common_offset_keeps_the_signal():
 
 def test_large_roster_computes_its_values_for_each_version():
     model, contributor = build_model(1), build_contributor()
-    contributor.hospital_count = 40
+    contributor.site.simulated_hospital_count = 40
     later_model = forge_linear_model(model, np.zeros(FEATURE_COUNT), np.eye(FEATURE_COUNT + 1, 1))
     assert not np.allclose(contributor.compute(model).values, contributor.compute(later_model).values)

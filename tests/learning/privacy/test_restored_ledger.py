@@ -227,7 +227,7 @@ def test_ledger_counts_a_job_whose_signer_is_revoked():
     model = (log := CostLog()).save_round(log.start_job(JOB, signer=create_operator_signer()))
     key_digest = compute_key_digest(x509.load_der_x509_certificate(model.progress.signed_job.signature.certificate))
     contributor = log.start_session(build_contributor())
-    contributor.set_trust(AUTHORITY.certificate, replace(Roster("test", 1, (), (), 0), revoked_keys=(key_digest,)))
+    contributor.site.set_trust(AUTHORITY.certificate, replace(Roster("test", 1, (), (), 0), revoked_keys=(key_digest,)))
     with pytest.raises(JobRefusedError, match="revoked"):
         contributor.check_job(model)
     assert contributor.ledger.get_lifetime_cost() == pytest.approx(model.spent_cost)

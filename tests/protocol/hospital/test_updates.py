@@ -16,18 +16,17 @@ PLAN_DELAY = 10
 
 def run_hospital(min_period, is_pipelined=True):
     """Return the times of the plans, the age of each update at its plan, and the number of computations."""
-    encoder = SimpleNamespace(
-        choose_duration=lambda *_: DURATION, encode=lambda *_: None, record_round_outcome=lambda _: None
-    )
+    encoder = SimpleNamespace(encode=lambda *_: None, record_round_outcome=lambda _: None)
     updates, model, plan = (
         Updates(encoder, 1e9),
         TrainingModel(),
         SimpleNamespace(round_id=1, encoding=b"", plan_hash=b"plan", policy=POLICY),
     )
     updates.is_pipelined = is_pipelined
-    plan_times, ages, computation_count, plan_at = [], [], 0, None
+    plan_times, ages, computation_count, plan_at, finished_at = [], [], 0, None, None
     for now in range(5000):
-        updates.release_contribution(now)
+        if now == finished_at:
+            updates.handle_contribution(object(), now)
         if plan_at is None and updates.is_ready(model, now):
             plan_at = max(now + PLAN_DELAY, plan_times[-1] + min_period if plan_times else 0)
         if now == plan_at:
@@ -38,7 +37,7 @@ def run_hospital(min_period, is_pipelined=True):
             plan_at = None
         if updates.start_computation(model, 0, now):
             computation_count += 1
-            updates.handle_contribution(object(), now)
+            finished_at = now + DURATION
     return plan_times, ages, computation_count
 
 

@@ -57,7 +57,7 @@ class PluginHost:
         return max(job.get_training_s(), self._settings.min_training_s or 0.0)
 
     def open_plugin(self, progress: JobProgress) -> HostedPlugin:
-        """Return the job's plug-in. No record can cause an error here."""
+        """Return the plug-in of a job whose trainer the site permits. No record can cause an error here."""
         job = progress.job
         with self._lock:
             if self._retained_ids is not None and progress.job_id not in self._retained_ids:
@@ -79,22 +79,28 @@ class PluginHost:
         """End the processes and running calls of all other jobs, and start none for them. This does not block."""
         with self._lock:
             self._retained_ids = job_ids
-            self._closing_threads = [thread for thread in self._closing_threads if thread.is_alive()]
-            for job_id in self._plugins.keys() - job_ids:
-                self._closing_threads.append(threading.Thread(target=self._plugins.pop(job_id).close))
-                self._closing_threads[-1].start()
+            self._close_plugins(self._plugins.keys() - job_ids)
+
+    def restart_plugin(self, job_id: str) -> None:
+        """Have the job's next call start a new process. This does not block."""
+        with self._lock:
+            self._close_plugins(self._plugins.keys() & {job_id})
 
     def close(self) -> None:
         self.retain_jobs(())
         for thread in self._closing_threads:
             thread.join()
 
+    def _close_plugins(self, job_ids: Collection[str]) -> None:
+        self._closing_threads = [thread for thread in self._closing_threads if thread.is_alive()]
+        for job_id in job_ids:
+            self._closing_threads.append(threading.Thread(target=self._plugins.pop(job_id).close))
+            self._closing_threads[-1].start()
+
     def _create_plugin(self, job: JobSpec) -> HostedPlugin:
         settings, context = self._settings, create_context(job, self._hospital_id)
         process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer
-        process = process_type(
-            settings.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled
-        )
+        process = process_type(job.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled)
         duration_s = self.get_fixed_duration(job)
         return process if duration_s is None else DeadlineTrainer(process, duration_s)
 

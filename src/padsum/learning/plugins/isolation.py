@@ -36,6 +36,7 @@ from padsum.learning.plugins.messages import (
     Request,
     TrainRequest,
     copy_array,
+    pin_lock,
     pinned_descriptors,
     receive_payload,
     reference_array,
@@ -91,14 +92,15 @@ class _TrainerProcess:
         self._parent_pipe = os.fdopen(parent_pipe, "wb")
         descriptors = (child_connection.fileno(), child_pipe)
         try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-u", "-m", _WORKER_MODULE, *map(str, descriptors)],
-                stdin=subprocess.DEVNULL,
-                stdout=2,  # What a trainer prints must not mix with the results on standard output.
-                env=environment,
-                pass_fds=(*descriptors, *pinned_descriptors.values()),
-                start_new_session=True,
-            )
+            with pin_lock:
+                self._process = subprocess.Popen(
+                    [sys.executable, "-u", "-m", _WORKER_MODULE, *map(str, descriptors)],
+                    stdin=subprocess.DEVNULL,
+                    stdout=2,  # What a trainer prints must not mix with the results on standard output.
+                    env=environment,
+                    pass_fds=(*descriptors, *pinned_descriptors.values()),
+                    start_new_session=True,
+                )
         finally:
             child_connection.close()
             os.close(child_pipe)

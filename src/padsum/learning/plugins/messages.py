@@ -4,6 +4,8 @@ import mmap
 import os
 import socket
 import struct
+import threading
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import Any, Final, Literal, TypeAlias
 
@@ -17,8 +19,9 @@ from padsum.learning.trainer import ClipSettings, TrainerContext
 
 _LENGTH: Final = struct.Struct("<I")
 MAX_MESSAGE_BYTES: Final = 2**30
-# By path. Each trainer process inherits them, and they stay open as long as this process.
+# By path. Each trainer process inherits them, so it starts under `pin_lock`.
 pinned_descriptors: Final[dict[str, int]] = {}
+pin_lock: Final = threading.Lock()
 
 DataType: TypeAlias = Literal["float32", "float64", "int8", "int32", "uint8"]
 
@@ -162,12 +165,16 @@ def reference_array(array: NDArray[Any], dtype: DataType = "float32") -> Array:
     return MappedArray(f"/proc/self/fd/{pinned_descriptors[path]}" if path in pinned_descriptors else path)
 
 
-def pin_files(dataset: Dataset) -> None:
-    """Keep the files of `dataset` open for later trainer processes, since a new import deletes them."""
-    for examples in dataset.splits.values():
-        for array in (examples.features, examples.labels, examples.images):
-            if (path := get_mapped_path(array)) is not None and path not in pinned_descriptors:
-                pinned_descriptors[path] = os.open(path, os.O_RDONLY)
+def pin_files(datasets: Iterable[Dataset]) -> None:
+    """Keep the files of `datasets`, and no others, open for later trainer processes. A new import deletes them."""
+    splits = [examples for dataset in datasets for examples in dataset.splits.values()]
+    arrays = [array for examples in splits for array in (examples.features, examples.labels, examples.images)]
+    paths = set(filter(None, map(get_mapped_path, arrays)))
+    with pin_lock:
+        for path in paths - pinned_descriptors.keys():
+            pinned_descriptors[path] = os.open(path, os.O_RDONLY)
+        for path in pinned_descriptors.keys() - paths:
+            os.close(pinned_descriptors.pop(path))
 
 
 def get_mapped_path(array: object) -> str | None:

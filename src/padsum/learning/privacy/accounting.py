@@ -58,7 +58,7 @@ def compute_spent_epsilon(progress: JobProgress) -> float:
     )
 
 
-@lru_cache(maxsize=16)
+@lru_cache(maxsize=1024)
 def compute_cost_limit(epsilon: float, delta: float) -> float:
     """Return the largest total cost within (`epsilon`, `delta`), from the Gaussian mechanism's privacy profile."""
     return _find_boundary(lambda shift: _compute_delta(epsilon, shift) <= delta, math.sqrt(2 * epsilon) + 1) ** 2

@@ -39,6 +39,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     accepted: JobRevision = JobRevision()
     has_trained: bool = False  # Until then, all of the train split's cost is that of the feature statistic.
     statistic_roster: RosterCounts | None = None  # At the first reservation for the feature statistic.
+    cohort_ids: tuple[int, ...] | None = None  # The signed ones of an unprotected job.
 
     @property
     def charged_cost(self) -> float:
@@ -105,6 +106,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             max(self.accepted, other.accepted),
             self.has_trained or other.has_trained,
             min(filter(None, (self.statistic_roster, other.statistic_roster)), default=None),
+            self.cohort_ids or other.cohort_ids,
         )
 
 

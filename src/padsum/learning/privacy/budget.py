@@ -4,17 +4,20 @@ import hashlib
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
+from padsum.events import AccountClosed, Event, JobAdmitted, UploadCharged
 from padsum.learning.admission import JobRefusedError
+from padsum.learning.cohorts import Membership
+from padsum.learning.job import describe_dataset
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.accounts import JobAccount, JobRevision
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
@@ -22,9 +25,10 @@ from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.protocol.costs import SiteCosts
 from padsum.protocol.messages import BudgetReport
-from padsum.protocol.releases import RosterCounts, can_reveal_twice
+from padsum.protocol.releases import can_reveal_twice
 from padsum.protocol.weights import can_afford_limit
 
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or two rounds.
@@ -40,12 +44,21 @@ _CHANGE_TEXTS: Final = {
 logger = logging.getLogger(__name__)
 
 
+class BudgetRequest(NamedTuple):
+    """A job that the site will admit if its lifetime budget allows."""
+
+    job_number: int
+    job_id: str
+    budget: float
+
+
 @dataclass
 class _JobState:
     """What this process knows of a job beyond its account. `listed_ids` are as of the last session's start."""
 
     accepted_job: SignedJob | None = None
     patients: PatientRecord | None = None
+    audited_budget: float | None = None
     has_all_charges: bool = False
     listed_ids: tuple[int, ...] = ()
     # The uploads on the version with `attempted_round_count` rounds.
@@ -67,7 +80,10 @@ class HospitalBudget:
         ledger: PrivacyLedger | None = None,
         collusion_threshold: int = 0,
     ) -> None:
-        self.roster_counts = RosterCounts(0, 0)
+        self.membership = Membership()
+        # In the order of their numbers, so that all sites with equal budgets admit the same jobs.
+        self.requests: Sequence[BudgetRequest] = ()
+        self.record_event: Callable[[Event], None] = lambda _: None
         self._collusion_threshold = collusion_threshold
         self._settings = settings
         self._hospital_id = hospital_id
@@ -77,7 +93,8 @@ class HospitalBudget:
 
     def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts]) -> None:
         """Raise each account to the log's costs, since the ledger may be old or lost, and close the ended jobs."""
-        for job_id in dict.fromkeys((*self.ledger.accounts, *logged_jobs)):
+        changes, old_accounts = {}, self.ledger.accounts
+        for job_id in dict.fromkeys((*old_accounts, *logged_jobs)):
             logged, job = logged_jobs.get(job_id), self._jobs[job_id]
             if logged is not None:
                 job.listed_ids = logged.listed_ids
@@ -85,8 +102,12 @@ class HospitalBudget:
                     continue
                 if logged.costs and not self.ledger.get_account(job_id).spent_cost:
                     logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the log", job_id)
-            change = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
-            self.ledger.update_account(job_id, change)
+            changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
+        self.ledger.update_accounts(changes)
+        for job_id, old in old_accounts.items():
+            if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
+                self.record_event(AccountClosed(job_id, account.committed_cost))
+                self._jobs[job_id].patients = None
 
     def restore_attempts(self, progress: JobProgress, closed_round_count: int) -> None:
         """An earlier process may have uploaded in each round closed since this version, and in one that was open."""
@@ -94,9 +115,8 @@ class HospitalBudget:
         if job.attempted_round_count is None and unsaved_count > 0:
             job.attempted_round_count, job.attempt_count = progress.round_count, unsaved_count + 1
 
-    def has_accepted(self, signed_job: SignedJob) -> bool:
-        digest = hashlib.sha256(signed_job.content).hexdigest()
-        return any(account.accepted.digest == digest for account in self.ledger.accounts.values())
+    def has_accepted(self, job_id: str, signed_job: SignedJob) -> bool:
+        return self.ledger.get_account(job_id).accepted.digest == hashlib.sha256(signed_job.content).hexdigest()
 
     def accept_revision(self, progress: JobProgress) -> None:
         """Raise JobRefusedError for a statement that a later one has replaced, which may have lowered epsilon."""
@@ -127,9 +147,8 @@ class HospitalBudget:
         if self._data_directory is None:
             return
         job = self._jobs[progress.job_id]
-        if job.patients is None:
+        if job.patients is None or job.patients.import_id != dataset.revision:
             job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset)
-            self._remove_closed_records(self._data_directory)
         change, recorded_ids, listed_ids = job.patients.change, set(job.patients.import_ids), set(job.listed_ids)
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
         former_ids = listed_ids - {self._hospital_id}
@@ -145,31 +164,44 @@ class HospitalBudget:
             )
         if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
-                f"learning.data is another import than this job has read, and {_CHANGE_TEXTS[change]}, so their "
-                "budget could be spent twice; restore the earlier data set and restart the hospital, or await the "
-                "next job"
+                f"{describe_dataset(progress.job.dataset)} is another import than this job has read, and "
+                f"{_CHANGE_TEXTS[change]}, so their budget could be spent twice; restore the earlier data set, or "
+                "await the next job"
             )
         job.patients.store_rows()
 
-    def get_remaining_cost(self) -> float:
-        """Return what is unspent of `learning.lifetime_epsilon`, which is infinite if this hospital sets no limit."""
-        return max(compute_lifetime_limit(self._settings) - self.ledger.get_lifetime_cost(), 0.0)
+    def get_remaining_cost(self, job_number: float = math.inf) -> float:
+        """Return the lifetime budget that is neither spent, reserved, nor requested by a job before `job_number`.
+
+        It is infinite if this hospital sets no limit. It depends on the jobs and uploads alone, not on any record.
+        """
+        remaining_cost = compute_lifetime_limit(self._settings) - self.ledger.committed_cost
+        for request in self.requests:
+            if request.job_number >= job_number:
+                break
+            account = self.ledger.get_account(request.job_id)
+            if account.state in ("seen", "open") and 0 < request.budget - account.committed_cost <= remaining_cost:
+                remaining_cost -= request.budget - account.committed_cost
+        return remaining_cost
 
     def build_report(self) -> BudgetReport:
         job_number = max((account.accepted.job_number for account in self.ledger.accounts.values()), default=0)
-        return BudgetReport(self.get_remaining_cost(), self._settings.privacy.delta, job_number)
+        return BudgetReport(max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number)
 
     def find_shortage(self, progress: JobProgress) -> str | None:
         """Return a message unless the lifetime budget covers the whole job, beside all that the site has admitted."""
-        accounts = self.ledger.accounts
-        other_cost = sum(account.committed_cost for job_id, account in accounts.items() if job_id != progress.job_id)
-        return describe_lifetime_shortage(progress, compute_lifetime_limit(self._settings) - other_cost)
+        account = self.ledger.get_account(progress.job_id)
+        is_admitted = account.state == "open" and account.budget >= progress.budget
+        remaining_cost = self.get_remaining_cost(0 if is_admitted else account.accepted.job_number)
+        return describe_lifetime_shortage(progress, remaining_cost + account.committed_cost)
 
     def check_admission(self, progress: JobProgress) -> None:
         if self.ledger.get_account(progress.job_id).state in ("uncertain", "closed"):
             raise JobRefusedError(f"job_id={progress.job_id} has ended, and this hospital has closed its account")
         if reason := self.find_shortage(progress):
             raise JobRefusedError(reason)
+        if not progress.job.privacy.enabled and self.ledger.get_account(progress.job_id).state == "seen":
+            self._check_unprotected_cohort(progress.job.hospital_ids)
 
     def reserve_round(self, progress: JobProgress, upload_count: int = 1) -> None:
         """Durably admit the job, and reserve the next `upload_count` uploads and some later ones in a long job."""
@@ -181,6 +213,7 @@ class HospitalBudget:
         rest = max(max_cost - self.ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
         self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
+        self.ledger.cover_dataset(progress.job.dataset, progress.job_id)
 
     def get_weight(self, progress: JobProgress) -> float:
         """Return the highest weight that the next upload can have."""
@@ -188,7 +221,8 @@ class HospitalBudget:
             return 1.0
         if progress.kind == "centering":
             # One charge covers all attempts, so at most one of them may be revealed.
-            account, roster = self.ledger.get_account(progress.job_id), self.roster_counts
+            account = self.ledger.get_account(progress.job_id)
+            roster = self.membership.count_enrollments(progress.job.hospital_ids)
             is_repeatable = can_reveal_twice(account.statistic_roster or roster, roster, self._collusion_threshold)
             return float(not (account.has_trained or is_repeatable))
         cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
@@ -228,14 +262,28 @@ class HospitalBudget:
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         job = self._jobs[job_id]
         job.attempt_count, job.attempted_round_count = self._count_attempts(progress), progress.round_count
+        if job.audited_budget != (budget := self.ledger.get_account(job_id).budget):
+            job.audited_budget, limit = budget, compute_lifetime_limit(self._settings)
+            self.record_event(JobAdmitted(job_id, budget, limit if math.isfinite(limit) else None))
+        self.record_event(UploadCharged(job_id, progress.split, cost))
         return weight
 
-    def _remove_closed_records(self, data_directory: Path) -> None:
-        """A job needs its patients' record until its closing is durable."""
-        closed_ids = [job_id for job_id, account in self.ledger.accounts.items() if account.state == "closed"]
-        self.ledger.store_changes()
-        for job_id in closed_ids:
-            get_record_path(data_directory, job_id).unlink(missing_ok=True)
+    def _check_unprotected_cohort(self, signed_ids: tuple[int, ...] | None) -> None:
+        """Without noise, the difference of two jobs' sums can be the exact sum over the hospitals in only one of them.
+
+        Such a hospital never sees the other job, so the common members protect it.
+        """
+        cohort_ids = self.membership.select_cohort(signed_ids)
+        for job_id, account in self.ledger.accounts.items():
+            if not account.is_unprotected:
+                continue
+            difference_size = len(cohort_ids ^ self.membership.select_cohort(account.cohort_ids))
+            if 0 < difference_size < MIN_HONEST_PARTICIPANTS:
+                raise JobRefusedError(
+                    f"job.privacy.enabled=false, and job.hospital_ids differs by only {difference_size} hospitals from "
+                    f"the cohort of job_id={job_id}, which has no privacy either; the two jobs' sums could reveal "
+                    f"their updates, so use the same cohort, or one that differs by {MIN_HONEST_PARTICIPANTS} or more"
+                )
 
     def _admit_job(self, progress: JobProgress, account: JobAccount) -> JobAccount:
         """The write that stores this admission also stores the closing of any job whose budget it takes over."""
@@ -245,7 +293,10 @@ class HospitalBudget:
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled
         account = replace(account, has_trained=account.has_trained or progress.kind == "training")
         if progress.kind == "centering":
-            account = replace(account, statistic_roster=account.statistic_roster or self.roster_counts)
+            roster = self.membership.count_enrollments(progress.job.hospital_ids)
+            account = replace(account, statistic_roster=account.statistic_roster or roster)
+        if is_unprotected:
+            account = replace(account, cohort_ids=progress.job.hospital_ids)
         return replace(account, state="open", budget=budget, is_unprotected=account.is_unprotected or is_unprotected)
 
     def _count_attempts(self, progress: JobProgress) -> int:

@@ -49,6 +49,7 @@ class PatientRecord:
 
     def __init__(self, path: Path, dataset: Dataset) -> None:
         self._path = path
+        self.import_id = dataset.revision
         self.change: PatientChange = "kept"
         rows, fractions = _describe_rows(dataset), dataset.split_fractions
         stored, removed_rows = _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions), rows[:0]

@@ -19,6 +19,10 @@ def round_duration(duration_s: float) -> float:
     return MIN_DURATION_S * math.exp2(math.ceil(2 * math.log2(max(duration_s / MIN_DURATION_S, 1))) / 2)
 
 
+def draw_margin() -> float:
+    return secrets.SystemRandom().uniform(*_MARGIN_RANGE)
+
+
 class ReadinessSchedule:
     """Keeps the reported duration on one point of the grid, although the true one varies from round to round.
 
@@ -26,9 +30,9 @@ class ReadinessSchedule:
     secret, so that a step of the reported duration marks no particular size. See journal/decisions/training-time.md.
     """
 
-    def __init__(self, min_duration_s: float = 0.0) -> None:
+    def __init__(self, min_duration_s: float = 0.0, margin: float | None = None) -> None:
         self._min_duration_s = min_duration_s
-        self._margin = secrets.SystemRandom().uniform(*_MARGIN_RANGE)
+        self._margin = margin or draw_margin()
         self._durations_s: dict[RoundKind, deque[float]] = defaultdict(lambda: deque(maxlen=_HISTORY_LENGTH))
 
     def choose_duration(self, kind: RoundKind, duration_s: float) -> float:

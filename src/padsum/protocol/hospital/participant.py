@@ -152,7 +152,6 @@ class JobParticipant:
         return self.updates.take_update(self.model, plan)
 
     def start_training(self, has_leader: bool, now: float) -> Compute | None:
-        self.updates.release_contribution(now)
         if (model := self.model) is None or not self._is_running or self.abstention:
             return None
         if not has_leader and model.can_overlap(1):

@@ -36,9 +36,6 @@ class Encoder(Protocol):
     ) -> IntegerVector:
         """Two copies of this process return the same vector for the same arguments."""
 
-    def choose_duration(self, contribution: Any, duration_s: float) -> float:
-        """Return how long after its start a computation that took `duration_s` may count as finished."""
-
     def get_weight(self, model: Any) -> float:
         """Return the highest weight that the privacy budget affords for the next update."""
 
@@ -68,8 +65,6 @@ class Updates:
         self.problem = ""
         self.retry_at = -math.inf
         self.training_s = 0.0
-        # When `release_contribution` is due. Until then nothing shows that the computation has ended.
-        self.release_at = math.inf
         # From when the next computation may start although the ready update has not been masked.
         self.successor_at = math.inf
         # Whether the leader expects to open the next round before the last one has ended.
@@ -113,7 +108,7 @@ class Updates:
     def get_deadline(self, now: float) -> float:
         """Return the next time at which readiness can change, or a computation start, without any input."""
         times = [self.successor_at, self.retry_at, *map(self._get_offer_end, self._pending.values())]
-        return min([self.release_at, *(time for time in times if time > now)])
+        return min((time for time in times if time > now), default=math.inf)
 
     def get_weight(self, model: Model) -> float:
         return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
@@ -156,23 +151,13 @@ class Updates:
         return Compute(model)
 
     def handle_contribution(self, result: object, now: float) -> None:
-        """`result` is the contribution, or the PadsumError that prevented it."""
+        """`result` is the contribution, or the PadsumError that prevented it. The leader learns `now`."""
+        update, self._computing = self._computing, None
         if isinstance(result, PadsumError):
-            self._computing = None
             self.problem, self.retry_at = str(result), now + self._retry_delay_s
             self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_S)
-        elif (update := self._computing) is not None:
-            update.contribution = result
-            update.duration_s = self._encoder.choose_duration(result, now - update.started_at)
-            # A duration that is not rounded must not leave the release in the future by a rounding error.
-            self.release_at = now + (update.duration_s - (now - update.started_at))
-            self.release_contribution(now)
-
-    def release_contribution(self, now: float) -> None:
-        if now < self.release_at or (update := self._computing) is None:
-            return
-        self._computing, self.release_at = None, math.inf
-        if update.lineage == self._lineage:
+        elif update is not None and update.lineage == self._lineage:
+            update.contribution, update.duration_s = result, now - update.started_at
             self.problem = self.problem if self._is_job_refused else ""
             self._retry_delay_s, self.training_s = FIRST_RETRY_S, update.duration_s
             self.successor_at, self._next_successor_at = self._next_successor_at, math.inf

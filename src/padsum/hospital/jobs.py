@@ -1,0 +1,178 @@
+"""Connects the jobs of a hospital's state machine to the site's consent, data sets, budget and training workers."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import Callable, Collection, Mapping
+from typing import cast
+
+from padsum.config.nodes import HospitalConfig
+from padsum.config.site import SiteSettings, get_dataset_directories
+from padsum.events import Observer
+from padsum.hospital.datasets import DatasetCatalog
+from padsum.hospital.environment import HospitalEnvironment
+from padsum.hospital.job_descriptions import read_settings
+from padsum.hospital.job_runner import JobRunner
+from padsum.hospital.site import Site
+from padsum.hospital.training import TrainingExecutor
+from padsum.learning.feature_statistic.record import StatisticRecord
+from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.readiness import round_duration
+from padsum.protocol.costs import SiteCosts
+from padsum.protocol.hospital.updates import Updates
+from padsum.protocol.messages import Abstention, BudgetReport, JobAccepted, JobOffer
+from padsum.protocol.model import Model
+from padsum.protocol.roster import Roster
+
+LEDGER_STORE_INTERVAL_S = 1.0
+# A call is short if it takes at most this long, or as long as `learning.min_training_s` makes every call.
+SHORT_CALL_S = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+class HospitalJobs:
+    """Implements protocol.hospital.host.JobHost. `request_recheck` must lead to `Hospital.recheck_jobs`."""
+
+    def __init__(
+        self,
+        config: HospitalConfig,
+        observer: Observer,
+        environment: HospitalEnvironment,
+        site: Site | None,
+        request_recheck: Callable[[], None],
+    ) -> None:
+        self._config = config
+        self._environment = environment
+        self._site = site
+        self._request_recheck = request_recheck
+        self._authority_certificate = config.load_authority_certificate()
+        self._learning = learning = environment.create_learning_site(config, environment.get_trainer)
+        self.former_hospital_ids = learning.settings.former_hospital_ids
+        short_call_s = max(SHORT_CALL_S, round_duration(learning.settings.min_training_s or 0.0))
+        self._executor = TrainingExecutor(SiteSettings().training_workers, short_call_s)
+        self._runners: dict[str, JobRunner] = {}
+        self._active_ids: frozenset[str] = frozenset()  # The jobs that may have a plug-in process.
+        self._update_ids = itertools.count(1)
+        self._catalog: DatasetCatalog | None = None
+        self._consent_revision: int | None = None
+        if site is not None:
+            learning.statistics = StatisticRecord(config.bundle_directory, site.consent.approves_statistic)
+            learning.budget.record_event = observer.record
+            directories = get_dataset_directories(config, site.consent.settings)
+            self._catalog = DatasetCatalog(learning, directories, self._handle_change)
+
+    async def run(self) -> None:
+        if self._catalog is not None:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._catalog.run())
+                tasks.create_task(self._store_ledger())
+
+    def close(self) -> None:
+        self._learning.close()
+        for runner in self._runners.values():
+            with contextlib.suppress(OSError):  # Feedback can be recomputed.
+                runner.contributor.store_feedback()
+
+    def load_model(self, data: bytes) -> Model:
+        return self._environment.load_model(data)
+
+    def create_updates(self, job_id: str) -> Updates:
+        contributor = self._environment.create_contributor(self._learning)
+        check_storage = (lambda: None) if self._site is None else self._site.sent.check_record
+        self._runners[job_id] = JobRunner(contributor, self._executor, self._environment, check_storage)
+        return Updates(contributor, self._config.max_staleness_s, self._update_ids)
+
+    def get_abstention(self, job: Model | JobOffer | None) -> Abstention | None:
+        return None if self._site is None else self._site.get_abstention(cast(GlobalModel | JobOffer | None, job))
+
+    def get_import_id(self, job: Model | JobOffer) -> str:
+        settings = None if self._site is None else read_settings(cast(GlobalModel | JobOffer, job))
+        return "" if settings is None else self._learning.get_import_id(settings)
+
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
+        self._learning.budget.synchronize_costs(job_costs)
+        self._request_recheck()
+
+    def build_budget_report(self) -> BudgetReport:
+        return self._learning.budget.build_report()
+
+    def set_roster(self, roster: Roster) -> None:
+        """It may revoke a job's signer, or change its cohort."""
+        self._learning.set_trust(self._authority_certificate, roster)
+        if self._site is not None:
+            self._site.set_trust((self._authority_certificate, roster))
+        self._handle_change()
+
+    def reload_settings(self) -> None:
+        """Apply the administrator's latest decisions and settings."""
+        if self._site is None or self._catalog is None:
+            return
+        (consent := self._site.consent).reload_changed_files()
+        if consent.revision != self._consent_revision:
+            self._consent_revision, settings = consent.revision, consent.settings
+            self._learning.trainers = settings.get_trainers(self._learning.settings.trainer)
+            self._learning.min_cohort_size = settings.min_cohort_size
+            self._executor.set_worker_count(settings.training_workers)
+            self._catalog.set_directories(get_dataset_directories(self._config, settings))
+            self._handle_change()
+
+    def observe_offer(self, offer: JobOffer) -> None:
+        if self._site is not None and self._site.observe_offer(offer):
+            self._handle_change()
+        if offer.status == "stopped":
+            self._set_active(offer.job_id, False)
+
+    def observe_model(self, model: Model, acceptance: JobAccepted) -> None:
+        self._runners[model.job_id].contributor.logged_import_ids = acceptance.import_ids
+        if self._site is not None and self._site.observe_model(cast(GlobalModel, model), acceptance):
+            self._handle_change()
+        self._set_active(model.job_id, acceptance.status != "stopped" and not model.is_finished)
+
+    def remove_job(self, job_id: str) -> None:
+        self._set_active(job_id, False)
+        del self._runners[job_id]
+        self.retain_jobs(self._site.jobs.keys() - {job_id} if self._site else ())
+
+    def retain_jobs(self, job_ids: Collection[str]) -> None:
+        """Drop all other jobs from the site's status, which may have them from before a restart."""
+        if self._site is not None and self._site.retain_jobs(job_ids):
+            self._handle_change()
+
+    def record_release(self, plan_hash: bytes) -> None:
+        self._learning.statistics.record_release(plan_hash)
+
+    def get_runner(self, job_id: str) -> JobRunner:
+        return self._runners[job_id]
+
+    def list_problems(self) -> list[str]:
+        """Return those that only the site's administrator may see."""
+        dataset_problems = [] if self._catalog is None else self._catalog.list_problems()
+        return dataset_problems + [runner.contributor.local_problem for runner in self._runners.values()]
+
+    def _set_active(self, job_id: str, is_active: bool) -> None:
+        if is_active != (job_id in self._active_ids):
+            self._active_ids ^= {job_id}
+            self._learning.plugins.retain_jobs(self._active_ids)
+            if not is_active:
+                self._runners[job_id].release_worker()
+
+    def _handle_change(self) -> None:
+        """The jobs compete for the lifetime budget, so a change of one can admit another."""
+        if (site := self._site) is not None:
+            self._learning.set_candidates(
+                (job.number or 0, job.job_id, job.settings) for job in site.jobs.values() if site.may_admit(job)
+            )
+        self._request_recheck()
+
+    async def _store_ledger(self) -> None:
+        """Store restored costs and accepted revisions also while no update is computed. The status reads the file."""
+        ledger = self._learning.budget.ledger
+        while True:
+            if ledger.has_unstored_changes:
+                try:
+                    await asyncio.to_thread(ledger.store_changes)
+                except OSError as error:
+                    logger.error("cannot store the privacy ledger: %s", error)
+            await asyncio.sleep(LEDGER_STORE_INTERVAL_S)

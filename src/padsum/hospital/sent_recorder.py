@@ -1,0 +1,134 @@
+"""Records each masked update and share before it leaves a running hospital, and the rounds that were saved with it."""
+
+import asyncio
+import hashlib
+import logging
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from padsum.hospital.sent_log import (
+    FORMAT_VERSION,
+    RecordKind,
+    SentRecord,
+    SentTotals,
+    append_record,
+    check_writable,
+    read_last_records,
+    sync_records,
+)
+from padsum.protocol.log import RoundSaved
+from padsum.protocol.messages import MAX_JOB_COUNT, CoordinatorMessage, HospitalMessage, JobAccepted, Publish
+from padsum.protocol.round_messages import Response, Upload
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
+from padsum.system_errors import describe_error
+
+# Other jobs' records may lie between an upload and its outcome.
+_RECENT_RECORD_COUNT = 2 * MAX_ACTIVE_ROUND_COUNT * MAX_JOB_COUNT
+
+logger = logging.getLogger(__name__)
+
+
+class _RoundOrigin(NamedTuple):
+    """`revision` is 0 for a share, which needs no knowledge of the job."""
+
+    job_id: str
+    revision: int
+    coordinator_id: int
+
+
+class SentRecorder:
+    def __init__(self, data_directory: Path, hospital_id: int, min_sent_bytes: int = 0) -> None:
+        self.problem = ""
+        self._data_directory = data_directory
+        self._hospital_id = hospital_id
+        records = read_last_records(data_directory, _RECENT_RECORD_COUNT)
+        self.totals = records[-1].totals if records else SentTotals()
+        self.totals.sent_bytes = max(self.totals.sent_bytes, min_sent_bytes)
+        # By round ID: the uploads without a record of a saved round, and those for which a full disk delays one.
+        self._uploads: dict[int, _RoundOrigin] = {}
+        self._unrecorded_inclusions: dict[int, _RoundOrigin] = {}
+        self._appended_count = self._synced_count = 0
+        self._sync_lock = asyncio.Lock()
+        for record in records:
+            self._track_upload(record)
+
+    def record_message(
+        self, coordinator_id: int, message: HospitalMessage, frame: bytes, job_id: str = "", revision: int = 0
+    ) -> bool:
+        """Return whether `frame` may be sent. Masked data may not, unless its record has been written."""
+        if not isinstance(message, Upload | Response):
+            self.totals.sent_bytes += len(frame)
+            return True
+        kind: RecordKind = "share"
+        if isinstance(message, Upload):
+            kind = "resent update" if message.round_id in self._uploads else "update"
+        return self._append_record(kind, message.round_id, _RoundOrigin(job_id, revision, coordinator_id), frame)
+
+    async def sync_record(self) -> bool:
+        """Return whether the record so far is durable. All calls that arrive during one fsync share the next."""
+        required_count = self._appended_count
+        async with self._sync_lock:
+            if self._synced_count < required_count:
+                appended_count = self._appended_count
+                try:
+                    await asyncio.to_thread(sync_records, self._data_directory, not self._synced_count)
+                except OSError as error:
+                    self._report_error(error)
+                    return False
+                self._synced_count = appended_count
+        return True
+
+    def check_record(self) -> None:
+        """Raise OSError while the record cannot be written, so that no key or budget is spent on an unsent update."""
+        if self.problem:
+            check_writable(self._data_directory)
+
+    def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
+        """Record the saved rounds that `message` lists this hospital in."""
+        round_ids: tuple[int, ...] = ()
+        if isinstance(message, JobAccepted):
+            round_ids = message.included_round_ids
+        elif isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
+            round_ids = (body.round_id,) if self._hospital_id in body.participant_ids else ()
+        for round_id in self._uploads.keys() & round_ids:
+            origin = self._uploads[round_id]._replace(coordinator_id=coordinator_id)
+            self._unrecorded_inclusions.setdefault(round_id, origin)
+        for round_id in sorted(self._unrecorded_inclusions):
+            if not self._append_record("saved", round_id, self._unrecorded_inclusions[round_id], b""):
+                return
+            del self._unrecorded_inclusions[round_id]
+
+    def _append_record(self, kind: RecordKind, round_id: int, origin: _RoundOrigin, frame: bytes) -> bool:
+        totals = replace(self.totals, sent_bytes=self.totals.sent_bytes + len(frame))
+        totals.update_bytes += len(frame) * (kind != "share")
+        if kind == "update":
+            totals.update_count, totals.update_round_id = totals.update_count + 1, round_id
+        elif kind == "saved":
+            totals.saved_count, totals.saved_round_id = totals.saved_count + 1, max(round_id, totals.saved_round_id)
+        digest, now = hashlib.sha256(frame).hexdigest() if frame else "", round(time.time(), 3)
+        record = SentRecord(FORMAT_VERSION, now, kind, round_id, *origin, len(frame), digest, totals)
+        try:
+            append_record(self._data_directory, record)
+        except OSError as error:
+            self._report_error(error)
+            return False
+        self.problem, self.totals, self._appended_count = "", totals, self._appended_count + 1
+        self._track_upload(record)
+        return True
+
+    def _track_upload(self, record: SentRecord) -> None:
+        if record.kind == "saved":
+            self._uploads.pop(record.round_id, None)
+        elif record.kind == "update":
+            self._uploads[record.round_id] = _RoundOrigin(record.job_id, record.revision, record.coordinator_id)
+            if len(self._uploads) > _RECENT_RECORD_COUNT:
+                del self._uploads[next(iter(self._uploads))]
+
+    def _report_error(self, error: OSError) -> None:
+        problem = f"cannot write the record of sent data, so none is sent: {describe_error(error)}"
+        if problem != self.problem:
+            logger.error("%s", problem)
+        self.problem = problem

@@ -1,0 +1,134 @@
+"""Named data sets and trainers, which change while the daemon runs."""
+
+import asyncio
+import contextlib
+import shutil
+from unittest import mock
+
+import pytest
+
+from padsum.config.site import read_site_settings
+from padsum.datasets.dataset import DataError
+from padsum.datasets.writer import save_dataset
+from padsum.errors import ConfigError, PadsumError
+from padsum.hospital.environment import HospitalEnvironment
+from padsum.hospital.jobs import HospitalJobs
+from padsum.hospital.site import Site
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.model import create_model
+from padsum.learning.plugins.messages import pinned_descriptors
+from padsum.operations.site import change_settings
+from padsum.operations.site_resources import add_dataset, permit_trainer, remove_dataset
+from tests.support.learning import build_dataset, build_job, upload_update
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+async def jobs(config, monkeypatch):
+    monkeypatch.setattr("padsum.hospital.datasets.CHECK_INTERVAL_S", 0.01)
+    jobs = HospitalJobs(config, mock.Mock(), HospitalEnvironment(), Site(config), lambda: None)
+    task = asyncio.create_task(jobs.run())
+    yield jobs
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+def start_job(jobs, dataset_name):
+    model = create_model(build_job(dataset=dataset_name))
+    jobs.create_updates(model.job_id)
+    return jobs.get_runner(model.job_id).contributor, model
+
+
+async def import_dataset(config, jobs, name):
+    """Return a job's contributor and model, once the site has loaded the new import."""
+    contributor, model = start_job(jobs, name)
+    previous = contributor.site.datasets.get(name)
+    save_dataset(directory := config.bundle_directory / name, build_dataset(20))
+    add_dataset(config, name, directory)
+    jobs.reload_settings()
+    await wait_until_async(lambda: contributor.site.datasets.get(name) is not previous)
+    return contributor, model
+
+
+async def test_job_follows_the_addition_and_the_removal_of_its_data_set(config, jobs):
+    contributor, model = start_job(jobs, "adults")
+    with pytest.raises(JobRefusedError, match=r"no data set for job\.dataset='adults'"):
+        contributor.check_job(model)
+    await import_dataset(config, jobs, "adults")
+    contribution = contributor.compute(model)
+    remove_dataset(config, "adults")
+    jobs.reload_settings()
+    with pytest.raises(JobRefusedError, match="no data set"):
+        contributor.encode(contribution, model)
+    await wait_until_async(lambda: not pinned_descriptors)
+
+
+async def test_update_from_a_replaced_import_is_not_sent(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    contribution, import_id = contributor.compute(model), jobs.get_import_id(model)
+    await import_dataset(config, jobs, "adults")
+    assert jobs.get_import_id(model) != import_id
+    with pytest.raises(PadsumError, match="data set has changed"):
+        contributor.encode(contribution, model)
+    upload_update(contributor, model)
+
+
+async def test_names_of_one_directory_share_its_copy(config, jobs):
+    site = (await import_dataset(config, jobs, "adults"))[0].site
+    add_dataset(config, "alias", config.bundle_directory / "adults")
+    jobs.reload_settings()
+    assert site.datasets["alias"] is site.datasets["adults"]
+
+
+async def test_broken_data_set_stops_only_its_own_jobs_and_its_path_stays_at_the_site(config, jobs):
+    healthy, unwritable = [await import_dataset(config, jobs, name) for name in ("adults", "unwritable")]
+    (config.bundle_directory / "unwritable" / "ledgers").write_text("")
+    save_dataset(directory := config.bundle_directory / "missing", build_dataset(20))
+    add_dataset(config, "children", directory)
+    shutil.rmtree(directory)
+    jobs.reload_settings()
+    await wait_until_async(lambda: any(str(directory) in problem for problem in jobs.list_problems()))
+    with pytest.raises(JobRefusedError, match="'children' is not loaded") as error:
+        upload_update(*start_job(jobs, "children"))
+    assert "missing" not in str(error.value)
+    with pytest.raises(OSError, match="reads the data set only once"):
+        upload_update(*unwritable)
+    upload_update(*healthy)
+    [copy_path] = (config.bundle_directory / "adults" / "ledgers").iterdir()
+    assert healthy[1].job_id in copy_path.read_text()
+
+
+async def test_trainers_and_the_minimum_cohort_apply_to_a_running_job(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    assert permit_trainer(config, "torch:heads:create", is_permitted=True) == ("builtin", "torch:heads:create")
+    permit_trainer(config, "builtin", is_permitted=False)
+    jobs.reload_settings()
+    with pytest.raises(JobRefusedError, match=r"job\.trainer='builtin' differs"):
+        contributor.check_job(model)
+    permit_trainer(config, "builtin", is_permitted=True)
+    change_settings(config.bundle_directory, min_cohort_size=20)
+    jobs.reload_settings()
+    with pytest.raises(JobRefusedError, match="min_cohort_size=20"):
+        contributor.check_job(model)
+
+
+def test_minimum_cohort_survives_the_loss_of_the_settings(config):
+    change_settings(config.bundle_directory, min_cohort_size=20)
+    (config.bundle_directory / "site.toml").unlink()
+    assert read_site_settings(config.bundle_directory).min_cohort_size == 20
+
+
+def test_invalid_change_leaves_the_settings(config):
+    settings = read_site_settings(config.bundle_directory)
+    with pytest.raises(DataError, match="not an imported data set"):
+        add_dataset(config, "adults", config.bundle_directory)
+    save_dataset(directory := config.bundle_directory / "adults", build_dataset(20))
+    for name in ("default", "", "a/b"):
+        with pytest.raises(ConfigError, match="name"):
+            add_dataset(config, name, directory)
+    with pytest.raises(ConfigError, match="MODULE:NAME"):
+        permit_trainer(config, "biultin", is_permitted=True)
+    with pytest.raises(ConfigError, match="training_workers"):
+        change_settings(config.bundle_directory, training_workers=1)
+    assert read_site_settings(config.bundle_directory) == settings
