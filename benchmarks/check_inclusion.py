@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from padsum.bench.layout import RunLayout
-from padsum.bench.synthetic import draw_bandwidths, draw_training_duration
+from padsum.bench.synthetic import draw_bandwidths, draw_training_factor
 
 # The wire size of a value in the narrow field, as an upload with its spares and as an aggregate.
 UPLOAD_BYTES_PER_VALUE = 0.9
@@ -21,7 +21,7 @@ def print_shares(directory: Path) -> None:
     value_count, shares = scenario.federation.parameters, []
     for hospital_id, round_count in enumerate(report["rounds_per_hospital"]):
         uplink, downlink = draw_bandwidths(scenario, hospital_id)
-        training_s = draw_training_duration(scenario, hospital_id)
+        training_s = scenario.training.duration_s * draw_training_factor(scenario, hospital_id)
         transfer_s = value_count * UPLOAD_BYTES_PER_VALUE / (uplink or float("inf"))
         transfer_s += value_count * AGGREGATE_BYTES_PER_VALUE / (downlink or float("inf"))
         due_count = min(report["saved_rounds"], report["duration_s"] / (training_s + transfer_s)) / 2

@@ -8,11 +8,12 @@ import asyncio
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from padsum.bench import shims, synthetic
 from padsum.bench.control import CONTROL_SIGNAL, NodeControl, Notice, read_control, send_notice
 from padsum.bench.dropouts import RoundDropout
+from padsum.bench.jobs import list_jobs
 from padsum.bench.layout import RunLayout
 from padsum.bench.recorder import Recorder
 from padsum.bench.seeding import Stream, create_generator
@@ -101,15 +102,21 @@ class BenchNode:
         from padsum.hospital.site import Site
 
         scenario, hospital_id = self._scenario, config.hospital_id
-        has_data = scenario.training.data is not None
-        trainer = None if has_data else synthetic.RandomTrainer(scenario, hospital_id, self._recorder.boot_index)
-        usual_delay_s = 0.0 if has_data else synthetic.draw_training_duration(scenario, hospital_id)
+        jobs = {job.name: job for job in list_jobs(scenario)}
+        trainers = {
+            name: synthetic.RandomTrainer(scenario.seed, job.parameters, hospital_id, self._recorder.boot_index, index)
+            for index, (name, job) in enumerate(jobs.items())
+            if scenario.training.data is None
+        }
+        training_factor = synthetic.draw_training_factor(scenario, hospital_id)
+
+        def get_training_delay(model: Any) -> float:
+            if self._control.training_s is not None:
+                return self._control.training_s
+            return training_factor * job.training_s if (job := jobs.get(model.job.name)) else 0.0
+
         return HospitalEnvironment(
-            create_site=Site,
-            get_trainer=lambda _: trainer,
-            get_training_delay=lambda _: (
-                usual_delay_s if self._control.training_s is None else self._control.training_s
-            ),
+            create_site=Site, get_trainer=lambda job: trainers.get(job.name), get_training_delay=get_training_delay
         )
 
     async def _run_key_server(self, config: KeyServerConfig) -> None:

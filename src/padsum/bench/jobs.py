@@ -24,7 +24,7 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
 def list_jobs(scenario: Scenario) -> list[ScenarioJob]:
     """Return each copy of each [[jobs]] table in order, or the one job of a scenario without such tables."""
     federation, training = scenario.federation, scenario.training
-    groups = scenario.jobs or [JobGroup(parameters=federation.parameters)]
+    groups = scenario.jobs or [JobGroup(name="job" if training.data else "vector", parameters=federation.parameters)]
     interval_s = scenario.rounds.get("interval_s", DEFAULT_INTERVAL_S if scenario.jobs else federation.round_interval_s)
     training_s = training.duration_s if training.data is None else 0.0
     return [

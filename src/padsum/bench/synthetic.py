@@ -24,9 +24,10 @@ def draw_bandwidths(scenario: Scenario, hospital_id: int) -> tuple[float | None,
     return uplink and uplink * factor, downlink and downlink * factor
 
 
-def draw_training_duration(scenario: Scenario, hospital_id: int) -> float:
+def draw_training_factor(scenario: Scenario, hospital_id: int) -> float:
+    """Return the factor by which the hospital's training takes longer than a job's `training_s`."""
     generator = create_generator(scenario.seed, Stream.TRAINING_DURATIONS, hospital_id)
-    return scenario.training.duration_s * generator.lognormal(0.0, scenario.training.duration_sigma)
+    return generator.lognormal(0.0, scenario.training.duration_sigma)
 
 
 class RandomTrainer:
@@ -35,9 +36,9 @@ class RandomTrainer:
     `boot_index` counts the hospital's earlier processes, so that a restart repeats no update.
     """
 
-    def __init__(self, scenario: Scenario, hospital_id: int, boot_index: int) -> None:
-        self._parameter_count = scenario.federation.parameters
-        self._generator = create_generator(scenario.seed, Stream.UPDATES, hospital_id, boot_index)
+    def __init__(self, seed: int, parameter_count: int, hospital_id: int, boot_index: int, job_index: int) -> None:
+        self._parameter_count = parameter_count
+        self._generator = create_generator(seed, Stream.UPDATES, hospital_id, boot_index, job_index)
 
     def get_initial_parameters(self) -> FloatArray:
         return np.zeros(self._parameter_count, np.float32)
