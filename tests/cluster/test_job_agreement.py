@@ -9,7 +9,7 @@ from padsum import api
 from padsum.api.calls import read_results
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.quantizer import Quantizer
-from padsum.operations.results import describe_job
+from padsum.operations.job_list import describe_job
 from tests.cluster.test_broken_hospital import replace_hospital
 from tests.cluster.test_dashboard import get_path
 from tests.cluster.test_spent_budget import recover_from_backup

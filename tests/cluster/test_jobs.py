@@ -24,10 +24,9 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     directory = cluster.directory
     assert "no job has been started" in run_padsum("history", directory, expected_exit_code=1).stderr
 
-    # Every hospital refuses the labels by name, and only one job runs at a time.
+    # Every hospital refuses the labels by name.
     run_padsum("job", "start", directory, "--data", data_directory, "--set", 'labels=["mass"]')
     cluster.wait_for_status(lambda status: any("job.labels" in item.problem for item in status.hospitals), "refusal")
-    assert "stop it first" in run_padsum("job", "start", directory, expected_exit_code=1).stderr
     run_padsum("job", "stop", directory)
 
     arguments = ("job", "start", directory, "--set", "privacy.epsilon=40")

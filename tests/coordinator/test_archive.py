@@ -82,7 +82,7 @@ async def test_saved_index_avoids_a_scan_and_keeps_the_names_of_pruned_jobs(tmp_
     del log.blobs[jobs[0].version_digest]
     with pytest.raises(PrunedError, match="job 1"):
         await archive.get_model(job_number=await find_job_number(archive, "a"))
-    with pytest.raises(ConfigError, match=f"matches several jobs.*{jobs[1].job_id}.*{jobs[2].job_id}"):
+    with pytest.raises(ConfigError, match=f"(?s)matches several jobs.*{jobs[1].job_id}.*{jobs[2].job_id}"):
         await find_job_number(archive, "b")
 
 

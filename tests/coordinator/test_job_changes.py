@@ -2,15 +2,12 @@ import contextlib
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
-from padsum.coordinator import job_changes, operator, requests
+from padsum.coordinator import job_changes
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.coordinator.models import ModelStore
-from padsum.learning.model import create_model, sign_update
 from padsum.protocol.log import Entry, JobChanged, JobState, LogRecovered, LogState, ModelVersion
 from padsum.replication.errors import BlobUnavailableError
-from tests.support.learning import build_job
 
 
 async def end_job(leadership, state, models):
@@ -99,20 +96,3 @@ async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(recove
     ):
         await end_job(leadership, recovered_state, models)
     assert leadership.commit.await_count == is_accepted
-
-
-async def test_stopped_job_can_be_signed_again_but_not_changed():
-    async def update_job(job):
-        request = requests.UpdateJob(sign_update(model.progress, job, None))
-        await operator.OperatorService._change_job(mock.Mock(), term, request)
-
-    model = create_model(build_job())
-    leader = mock.Mock(state=LogState(jobs={"": JobState("stopped")}), job=mock.Mock(history=mock.Mock(model=model)))
-    term = mock.AsyncMock(leader=leader)
-
-    with pytest.raises(requests.JobStateError, match="is stopped"):
-        await update_job(replace(model.job, learning_rate=0.123))
-    await update_job(model.job)
-
-    body, updated = term.commit_change.call_args.args
-    assert (body.status, updated.progress.revision) == ("stopped", 1)

@@ -37,6 +37,7 @@ async def test_update_leaves_room_for_the_final_rounds(round_count, remaining_co
         model = advance_model(model)
     job, client = replace(model.job, rounds=round_count + remaining_count), mock.AsyncMock(config=mock.Mock())
     client.config.load_signer.return_value, client.get_progress.return_value = None, model.progress
+    client.list_jobs.return_value = []
     await update_job(client, None, [f"rounds={job.rounds}"], print, print)
     kinds = list_remaining_kinds(model.update_job(client.update_job.await_args.args[0]))
     assert kinds == (["test"] if job == model.job else ["evaluation", "calibration", "test"])
@@ -79,6 +80,7 @@ def test_trainer_options_cannot_change_what_earlier_versions_mean():
 
 async def sign_again(model):
     client = mock.AsyncMock(config=mock.Mock(load_signer=lambda: None), **{"get_progress.return_value": model.progress})
+    client.list_jobs.return_value = []
     return model.update_job((await update_job(client, None, None, print, print)).signed_job)
 
 

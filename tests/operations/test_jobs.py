@@ -6,12 +6,14 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
+from padsum.coordinator.requests import JobNumberTakenError, StartedJob
 from padsum.datasets.policy import LabelPolicy
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, get_schedule_keys
 from padsum.learning.model import create_model
 from padsum.operations.jobs import start_job, update_job
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import JobSchedule
 from tests.support.operators import create_operator_signer
 
 
@@ -20,6 +22,7 @@ async def test_update_does_not_sign_settings_that_the_leader_has_invented(tmp_pa
     provision_federation(Federation(hospital_count=12, job=job), tmp_path)
     progress = create_configured_model(load_coordinator_config(tmp_path / "coordinator-0"), job).progress
     client, review_job = mock.AsyncMock(config=load_operator_config(tmp_path)), mock.Mock(side_effect=InterruptedError)
+    client.list_jobs.return_value = []
     invented = replace(progress, job=replace(job, rounds=2))
     for reported, error_type in ((invented, ProtocolError), (replace(invented, signed_job=None), InterruptedError)):
         client.get_progress.return_value = reported
@@ -48,6 +51,16 @@ def test_configured_job_that_was_signed_with_other_initial_parameters_starts_uns
 async def test_started_job_has_the_default_label_policy(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
-    client.list_jobs.return_value, client.get_budget_reports.return_value = [], {}
-    client.start_job.side_effect = lambda model: model
-    assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).job.label_policy == LabelPolicy()
+    client.reserve_job_number.return_value, client.start_job.return_value = 1, StartedJob("running")
+    assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).model.job.label_policy == LabelPolicy()
+
+
+async def test_schedule_is_not_signed_and_a_taken_number_is_replaced(tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path)
+    client = mock.AsyncMock(config=load_operator_config(tmp_path))
+    client.reserve_job_number.side_effect = [4, 5]
+    client.start_job.side_effect = [JobNumberTakenError(), StartedJob("running")]
+    submission = await start_job(client, JobSpec(parameter_count=1000, interval_s=0, weight=2), None, print)
+    statement = submission.model.progress.signed_job.decode_statement()
+    assert (statement.job_number, get_schedule_keys(statement.job)) == (5, {})
+    assert client.start_job.await_args.args[1] == JobSchedule(0, 2)

@@ -89,7 +89,7 @@ def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
         ([log.LogRecovered(2, is_forced=False), close_round(2)], "last_round_id=2"),
         ([log.AggregatesPruned(2, 0, JOB_ID)], "checkpoint_index=2"),
         ([JOB], "has already been started"),
-        ([log.JobScheduled(JOB_ID, "stopped", log.JobSchedule())], "from running to stopped"),
+        ([log.JobScheduled(JOB_ID, "queued", log.JobSchedule())], "from running to queued"),
     ],
 )
 def test_invalid_transition_is_refused(bodies, message):

@@ -11,8 +11,10 @@ from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import HospitalEnvironment
+from padsum.learning.job import JobSpec
 from padsum.protocol.signing import Signer
 from padsum.replication.errors import DiskReadError
+from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.transport.tls import Address
 from tests.simulation.devices import DeviceClient
 from tests.simulation.disk import REPLICA_DISK, STORAGE_FUNCTIONS, Disk, DiskPath, write_durably
@@ -217,7 +219,8 @@ class CoordinatorMachine(Machine):
             listen_address=Address(self.name, 1),
             peers=peers,
             rounds=self.simulation.settings,
-            job="tiny",
+            job=JobSpec(name="tiny"),
+            key_capacity=INDEPENDENT_LINKS,
         )
         simulation, generator = self.simulation, self.simulation.generator
         environment = CoordinatorEnvironment(

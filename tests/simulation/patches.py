@@ -64,7 +64,7 @@ def _build_replacements(simulation):
         models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
         await end_interrupted_job(leadership, state, models, archive)
         if (state := leadership._witnesses._store.state).job.status in (None, "stopped"):
-            history = await models.get_history(state)
+            history = await models.get_history(state, state.job_id)
             model = history.model if history else models.load_model(TinyModel().serialize())
             await leadership.commit(JobChanged("running", model.digest, is_new_job=not history), [model.serialize()])
 

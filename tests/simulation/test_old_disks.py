@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.job_control import JobControl
 from padsum.coordinator.maintenance_requests import PruneAggregates
-from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.requests import GetRounds, SetJobStatus
 from padsum.protocol.log import JobChanged, RosterChanged, RoundSaved
 from padsum.protocol.roster import sign_roster
@@ -282,12 +282,12 @@ def test_last_job_change_stays_although_its_only_disk_has_crashed_at_once(is_wit
             machine.start()
         run_until(simulation, lambda: all(entry in list_work(machine.disk, "log") for machine in coordinators))
 
-    async def change_job(service, term, request):
-        model = term.leader.job.history.model
-        await term.commit_change(JobChanged(request.status, model.digest, is_new_job=False), model)
+    async def set_status(control, job_id, status):
+        model = control.term.get_model(job_id)
+        await control.term.commit_change(JobChanged(status, model.digest, False, job_id), model)
 
     disks = OldDisks(create_simulations("striped", 1)[0])
-    with mock.patch.object(OperatorService, "_change_job", change_job):
+    with mock.patch.object(JobControl, "_set_status", set_status):
         disks.run(run_faults)
     assert disks.recovery_count == 0
 

@@ -1,7 +1,18 @@
 """The Python interface for researchers, which the command line uses too. See docs/data-and-models.md."""
 
 from padsum.api.data import import_data
-from padsum.api.federation import build_job, export_model, fetch_model, read_history, start_job, wait_for_job
+from padsum.api.federation import (
+    build_job,
+    export_model,
+    fetch_model,
+    list_jobs,
+    pause_job,
+    read_history,
+    resume_job,
+    start_job,
+    stop_job,
+    wait_for_job,
+)
 from padsum.api.models import load_model, save_model
 from padsum.api.prediction import Predictions, predict
 from padsum.api.reports import build_report, save_report
@@ -15,12 +26,16 @@ __all__ = [
     "export_model",
     "fetch_model",
     "import_data",
+    "list_jobs",
     "load_model",
+    "pause_job",
     "predict",
     "read_history",
+    "resume_job",
     "save_model",
     "save_report",
     "simulate_job",
     "start_job",
+    "stop_job",
     "wait_for_job",
 ]

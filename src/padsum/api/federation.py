@@ -1,4 +1,7 @@
-"""Jobs on a running federation. `directory` is an operator's bundle, or for results also a backup."""
+"""Jobs on a running federation. `directory` is an operator's bundle, or for results also a backup.
+
+A `job` string is a job's number, ID or name. None stands for the only unfinished job, or else the latest.
+"""
 
 import math
 import time
@@ -11,7 +14,7 @@ from padsum.api.calls import PathLike, call_coordinators, check_output_path, rea
 from padsum.api.models import save_model
 from padsum.config.toml import build_table, convert_table, merge_tables
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
-from padsum.coordinator.requests import NoJobError
+from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
 from padsum.learning.assumptions import Prevalence
 from padsum.learning.job import JobSpec
@@ -19,8 +22,10 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.plugins.failures import format_advice
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
-from padsum.operations import jobs, results
+from padsum.operations import job_list, jobs, results
 from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.operations.continuation import change_job
+from padsum.protocol.log import JobStatus
 from padsum.replication.messages import ReplicationStatus
 
 _POLL_INTERVAL_S: Final = 1.0
@@ -38,21 +43,51 @@ def start_job(
     initial_model: PathLike | None = None,
     report_warning: jobs.WarningCallback = warnings.warn,
 ) -> GlobalModel:
-    """Sign and start `job`, and return its first version. A plug-in runs here once, for its initial parameters."""
+    """Sign `job`, start or queue it, and return its first version. A plug-in runs here once, for its parameters."""
     weights_path = None if initial_model is None else Path(initial_model)
-    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, report_warning))
+    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, report_warning)).model
 
 
-def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgress:
-    """Return the latest job's history once it has finished. Raise TimeoutError after `timeout_s`.
+def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:
+    """Return the objects of `padsum job list --json`."""
+    return read_results(directory, lambda source: job_list.compare_jobs(source, compared_count))
+
+
+def pause_job(directory: PathLike, job: str | None = None) -> None:
+    _set_job_status(directory, job, "paused")
+
+
+def resume_job(directory: PathLike, job: str | None = None) -> None:
+    _set_job_status(directory, job, "running")
+
+
+def stop_job(directory: PathLike, job: str | None = None) -> None:
+    """End a job permanently."""
+    _set_job_status(directory, job, "stopped")
+
+
+def _set_job_status(directory: PathLike, job_reference: str | None, status: JobStatus) -> None:
+    call_coordinators(
+        directory,
+        lambda client: change_job(
+            client, Path(directory), job_reference, lambda job: client.set_job_status(status, job.job_id)
+        ),
+    )
+
+
+def wait_for_job(directory: PathLike, timeout_s: float = math.inf, job: str | None = None) -> JobProgress:
+    """Return a job's history once it has finished. Raise TimeoutError after `timeout_s`.
 
     Raise PadsumError if the job is stopped or lost, or if its plug-in fails at most hospitals.
     The coordinators must answer at the start; a later outage only delays the result.
     """
     deadline, recovery_term = time.monotonic() + timeout_s, _read_recovery_term(directory)
-    if not (known_jobs := call_coordinators(directory, lambda client: client.list_jobs())):
-        raise NoJobError
-    job, checked_round_count = known_jobs[-1], None
+    selected = call_coordinators(directory, lambda client: results.find_job(client, job))
+    return _poll_job(directory, selected, recovery_term, deadline, timeout_s)
+
+
+def _poll_job(directory: PathLike, job: JobInfo, recovery_term: int, deadline: float, timeout_s: float) -> JobProgress:
+    checked_round_count = None
     while not job.is_finished:
         state = f"{job.round_count} of {job.planned_round_count} rounds"
         if job.status == "stopped":
@@ -64,21 +99,27 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
                 _check_plugin(read_history(directory, str(job.number)))
                 checked_round_count = job.round_count
         if job.status == "paused":
-            warnings.warn(f"job {job.name!r} is paused after {state}, and waits for `padsum job resume`", stacklevel=2)
+            warnings.warn(f"job {job.name!r} is paused after {state}, and waits for `padsum job resume`", stacklevel=3)
         time.sleep(min(_POLL_INTERVAL_S, remaining_s))
         try:
             known_jobs = call_coordinators(directory, lambda client: client.list_jobs())
-            # The time of a job's first entry identifies it, also while no model with its ID can be read.
-            if matches := [item for item in known_jobs if item.start_wall_time == job.start_wall_time]:
+            if matches := [item for item in known_jobs if _is_same_job(item, job)]:
                 job = matches[-1]
             elif _read_recovery_term(directory) > recovery_term:
                 raise PadsumError(f"a recovery has lost job {job.name!r} with job_id={job.job_id}, after {state}")
             else:
-                warnings.warn(f"the coordinators have an older log without job {job.name!r}", stacklevel=2)
+                warnings.warn(f"the coordinators have an older log without job {job.name!r}", stacklevel=3)
         except CoordinatorsUnavailableError as error:
-            warnings.warn(str(error), stacklevel=2)
+            warnings.warn(str(error), stacklevel=3)
     _check_plugin(progress := read_history(directory, str(job.number)))
     return progress
+
+
+def _is_same_job(first: JobInfo, second: JobInfo) -> bool:
+    """A job of a release up to 0.4.0 has no ID while none of its models can be read."""
+    if first.job_id and second.job_id:
+        return first.job_id == second.job_id
+    return first.start_wall_time == second.start_wall_time
 
 
 def _check_plugin(progress: JobProgress) -> None:
@@ -93,7 +134,7 @@ def _read_recovery_term(directory: PathLike) -> int:
 
 
 def read_history(directory: PathLike, job: str | None = None) -> JobProgress:
-    """Return the settings, counts and `evaluations` of a job, given by number, ID or name, or of the latest."""
+    """Return the settings, counts and `evaluations` of a job."""
     return read_results(directory, lambda source: results.fetch_progress(source, job))
 
 

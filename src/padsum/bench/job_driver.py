@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from padsum.bench import records
 from padsum.bench.jobs import ScenarioJob
 from padsum.bench.shims import get_true_wall_time
@@ -78,7 +80,8 @@ class JobDriver:
 
         if is_retry and (info := await self._find_job(job.name)) and info.job_id:
             return info.job_id
-        return (await start_job(self._client, spec, None, show_warning)).job_id
+        spec = replace(spec, interval_s=job.interval_s, weight=job.weight)
+        return (await start_job(self._client, spec, None, show_warning)).model.job_id
 
     async def _stop_job(self, job: ScenarioJob, job_id: str) -> None:
         try:

@@ -1,4 +1,4 @@
-"""`padsum job`: start, change, pause, resume and stop the training job."""
+"""`padsum job`: start, change, pause, resume and stop training jobs."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from padsum.cli.arguments import OperatorArgument, YesOption
-from padsum.cli.operator import ResultsArgument
+from padsum.cli.operator import JobOption, ResultsArgument
 
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
 
-app = typer.Typer(help="Start, change, pause, resume, stop, await or list training jobs. One job runs at a time.")
+app = typer.Typer(help="Start, change, pause, resume, stop, await or list training jobs. Several can run at once.")
 
 JobFileArgument = Annotated[
     Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
@@ -36,9 +36,12 @@ def start_job(
     has_same_settings: Annotated[
         bool, typer.Option("--same-settings", help="Take the job keys of --initial-model in place of the defaults.")
     ] = False,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only check the cohort, its privacy budgets and the key links.")
+    ] = False,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
-    from padsum import api
+    from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
     from padsum.operations.continuation import read_job_settings
 
@@ -46,16 +49,25 @@ def start_job(
         raise typer.BadParameter("--same-settings needs --initial-model")
     base_job = read_job_settings(weights_path) if has_same_settings and weights_path else None
     job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
-    model = api.start_job(directory, job, weights_path, typer.echo)
-    typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
-    typer.echo(_describe_privacy(model.progress))
+    model, number, is_queued, notes = call_coordinators(
+        directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run)
+    )
+    description = f"job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters."
+    if is_dry_run:
+        typer.echo(f"Would {'queue' if is_queued else 'start'} {description}")
+    else:
+        typer.echo(f"{'Queued' if is_queued else 'Started'} {description} Select it with --job {number}.")
+    typer.echo("\n".join([_describe_privacy(model.progress), *notes]))
 
 
 @app.command("update")
 def update_job(
-    directory: OperatorArgument, job_path: JobFileArgument = None, assignments: AssignmentsOption = None
+    directory: OperatorArgument,
+    job_path: JobFileArgument = None,
+    assignments: AssignmentsOption = None,
+    job_reference: JobOption = None,
 ) -> None:
-    """Change the given keys of the current job, if any, and sign it. Its parameters and spent budget stay."""
+    """Change the given keys of a job, if any, and sign it. Its parameters and spent budget stay."""
     from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
     from padsum.operations.continuation import change_job
@@ -63,7 +75,10 @@ def update_job(
     progress = call_coordinators(
         directory,
         lambda client: change_job(
-            client, directory, jobs.update_job(client, job_path, assignments, typer.echo, _review_job)
+            client,
+            directory,
+            job_reference,
+            lambda job: jobs.update_job(client, job_path, assignments, typer.echo, _review_job, str(job.number)),
         ),
     )
     typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
@@ -72,41 +87,41 @@ def update_job(
 
 
 @app.command("pause")
-def pause_job(directory: OperatorArgument) -> None:
-    """Open no more rounds until `padsum job resume`."""
-    from padsum.api.calls import call_coordinators
+def pause_job(directory: OperatorArgument, job_reference: JobOption = None) -> None:
+    """Open no more rounds of a job until `padsum job resume`."""
+    from padsum import api
 
-    call_coordinators(directory, lambda client: client.set_job_status("paused"))
+    api.pause_job(directory, job_reference)
     typer.echo("The job is paused.")
 
 
 @app.command("resume")
-def resume_job(directory: OperatorArgument) -> None:
+def resume_job(directory: OperatorArgument, job_reference: JobOption = None) -> None:
     """Continue a paused job."""
-    from padsum.api.calls import call_coordinators
-    from padsum.operations.continuation import change_job
+    from padsum import api
 
-    call_coordinators(directory, lambda client: change_job(client, directory, client.set_job_status("running")))
+    api.resume_job(directory, job_reference)
     typer.echo("The job is running.")
 
 
 @app.command("stop")
-def stop_job(directory: OperatorArgument, yes: YesOption = False) -> None:
-    """End the job permanently. Its model can still be exported. On a terminal, this asks first."""
+def stop_job(directory: OperatorArgument, yes: YesOption = False, job_reference: JobOption = None) -> None:
+    """End a job permanently. Its model can still be exported. On a terminal, this asks first."""
     import sys
 
+    from padsum import api
     from padsum.api.calls import call_coordinators
+    from padsum.operations.results import find_job
 
-    job_id = None
     if not yes and sys.stdin.isatty():
-        progress = call_coordinators(directory, lambda client: client.get_progress())
-        job_id = progress.job_id
+        job = call_coordinators(directory, lambda client: find_job(client, job_reference))
+        job_reference = job.job_id or str(job.number)
         typer.confirm(
-            f"Job {progress.job.name!r} has saved {progress.round_count} of {progress.job.rounds} rounds. Unlike a "
+            f"Job {job.name!r} has saved {job.round_count} of {job.planned_round_count} rounds. Unlike a "
             "paused job, a stopped one cannot continue, and its privacy budget stays spent. Stop it?",
             abort=True,
         )
-    call_coordinators(directory, lambda client: client.set_job_status("stopped", job_id))
+    api.stop_job(directory, job_reference)
     typer.echo("The job is stopped.")
 
 
@@ -114,13 +129,14 @@ def stop_job(directory: OperatorArgument, yes: YesOption = False) -> None:
 def wait_for_job(
     directory: OperatorArgument,
     timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="In seconds.")] = float("inf"),
+    job_reference: JobOption = None,
 ) -> None:
     """Wait until the job has finished. Fail if it is stopped, or at the timeout."""
     from padsum import api
     from padsum.learning.curve import find_learning_problem
 
     typer.echo("Waiting for the job's last round; `padsum status` shows its progress.", err=True)
-    progress = api.wait_for_job(directory, timeout_s)
+    progress = api.wait_for_job(directory, timeout_s, job_reference)
     typer.echo(f"Job {progress.job.name!r} has finished its {progress.round_count} rounds.")
     if problem := find_learning_problem(progress):
         typer.echo(f"warning: {problem}", err=True)
@@ -128,34 +144,20 @@ def wait_for_job(
 
 @app.command("list")
 def list_jobs(
-    directory: ResultsArgument, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
+    directory: ResultsArgument,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+    compared_count: Annotated[
+        int | None, typer.Option("--compare", min=0, help="Compare this many of the latest ended jobs. Default: 32.")
+    ] = None,
 ) -> None:
-    """Show every job of the federation, the oldest first."""
-    import time
-
+    """Show every job, the oldest first, with its best validation AUC and the settings in which the jobs differ."""
     import msgspec
 
-    from padsum.api.calls import read_results
-    from padsum.operations.results import describe_job
+    from padsum import api
+    from padsum.operations.job_list import format_jobs
 
-    jobs = [describe_job(job) for job in read_results(directory, lambda source: source.list_jobs())]
-    if as_json:
-        typer.echo(msgspec.json.encode(jobs))
-        return
-    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {:<16}  {}"
-    typer.echo(row_format.format("Job", "Started (UTC)", "Status", "Rounds", "Round IDs", "ID", "Name"))
-    for job in jobs:
-        typer.echo(
-            row_format.format(
-                job["number"] or "?",
-                time.strftime("%Y-%m-%d %H:%M", time.gmtime(job["start_wall_time"])),
-                job["status"],
-                f"{job['round_count']}/{job['planned_round_count'] or '?'}",
-                f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none",
-                job["job_id"] or "?",
-                "(pruned)" if job["name"] is None else repr(job["name"]),
-            )
-        )
+    jobs = api.list_jobs(directory) if compared_count is None else api.list_jobs(directory, compared_count)
+    typer.echo(msgspec.json.encode(jobs) if as_json else format_jobs(jobs))
 
 
 def _review_job(job: "JobSpec") -> None:

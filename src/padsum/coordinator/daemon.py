@@ -12,17 +12,17 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.job_changes import end_interrupted_job
-from padsum.coordinator.models import ModelStore, create_configured_model
+from padsum.coordinator.model_loading import ModelLoading, describe_missing_model
+from padsum.coordinator.models import ModelStore, create_configured_model, summarize_job
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
 from padsum.coordinator.term import LeaderTerm
-from padsum.errors import PadsumError
 from padsum.events import LeadershipGained, MessageRefused, Observer
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, get_schedule_keys
 from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
-from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
+from padsum.protocol.log import JobChanged, JobSchedule, RosterChanged
 from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.environment import Environment
@@ -33,6 +33,8 @@ from padsum.transport.server import serve_connections
 from padsum.transport.tls import Identity
 
 RETRY_INTERVAL_S = 0.5
+# A new leader waits this long for its jobs' models, so that a session usually starts with all of its subscriptions.
+MODEL_TIMEOUT_S = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +53,7 @@ class Coordinator:
         self._observer = observer
         self.replica = RoundReplica(config, observer, environment)
         self._models = ModelStore(self.replica, environment.load_model)
+        self._loading = ModelLoading(self.replica, self._models, environment.get_wall_time)
         self.operators = OperatorService(
             config,
             self.replica,
@@ -95,7 +98,7 @@ class Coordinator:
                 serve_connections(config.listen_address, context, self._serve_peer, self._get_frame_limit)
             )
             while True:
-                follower = tasks.create_task(self._follow_models())
+                follower = tasks.create_task(self._loading.follow_log())
                 leadership = await self.replica.wait_for_leadership()
                 follower.cancel()
                 await self._lead_term(leadership)
@@ -129,27 +132,6 @@ class Coordinator:
             case role:
                 self._observer.record(MessageRefused(str(connection.peer), None, f"role={role} has no access"))
 
-    async def _follow_models(self) -> None:
-        # A former leader's model can be ahead of its disk.
-        index = max(self._models.entry_index - 1, 0)
-        while True:
-            await self.replica.wait_for_entry(index + 1)
-            state = self.replica.state
-            try:
-                await self._models.get_history(state)
-                index, self.replica.model_problem = state.index, None
-            except PadsumError as error:
-                logger.warning("cannot rebuild the current model yet: %s", error)
-                self._report_missing_blob(error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
-
-    def _report_missing_blob(self, error: PadsumError) -> None:
-        if isinstance(error, BlobUnavailableError):
-            self.replica.model_problem = (
-                f"the current model cannot be rebuilt: {error}; start a coordinator that has that file, or copy it "
-                "from a backup's blobs/ to data/replica/blobs/; `padsum recover` returns to an earlier model instead"
-            )
-
     async def _lead_term(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
         self.replica.model_problem = None
@@ -160,10 +142,10 @@ class Coordinator:
                 return
             except ReplicationError as error:
                 logger.warning("cannot start to lead yet: %s", error)
-                self._report_missing_blob(error)
+                if isinstance(error, BlobUnavailableError):
+                    self.replica.model_problem = describe_missing_model(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            self.replica.model_problem = None
             term = LeaderTerm(
                 leader,
                 leadership,
@@ -172,44 +154,43 @@ class Coordinator:
                 self._config.rounds,
                 self._config.name,
                 self.hospitals.links.values(),
+                self._loading.errors,
             )
-            self.hospitals.set_term(term)
             try:
                 with self.replica.memory.attach_leader(leader):
-                    await term.run()
+                    await term.run(self._serve_jobs(term))
             finally:
                 self.hospitals.set_term(None)
-                self._models.put_history(leader.job.history, leader.state.job.version.entry_index)
+                self._loading.keep_models(term)
+
+    async def _serve_jobs(self, term: LeaderTerm) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            await asyncio.wait([tasks.create_task(self._loading.serve_jobs(term))], timeout=MODEL_TIMEOUT_S)
+            self.hospitals.set_term(term)
+            await self.operators.get_job_control(term).run()
 
     async def _create_leader(self, leadership: RoundLeadership) -> Leader:
         config, replica = self._config, self.replica
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))
         # A forced recovery to an empty log has ended the configured job, which hospitals may have run.
-        if replica.state.job.status is None and config.job is not None and not replica.state.forced_recovery_term:
+        if not replica.state.jobs and config.job is not None and not replica.state.forced_recovery_term:
             model = await asyncio.to_thread(self._environment.create_model, config, config.job)
-            await leadership.commit(JobChanged("running", model.digest, True, model.job_id), [model.serialize()])
+            summary, schedule = summarize_job(model, 1, config.job.name), JobSchedule(**get_schedule_keys(config.job))
+            body = JobChanged("running", model.digest, True, model.job_id, summary, schedule)
+            await leadership.commit(body, [model.serialize()])
         await end_interrupted_job(leadership, replica.state, self._models, self.operators.archive)
-        state = replica.state
-        masked_sums = {}
-        for entry in state.closed_entries:
-            if isinstance(closed := entry.body, RoundClosed):
-                try:
-                    masked_sums[closed.round_id] = await replica.read_blob(closed.masked_sum_digest)
-                except ReplicationError as error:
-                    # The round was never saved, so the leader may abandon it.
-                    logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
-        history = await self._models.take_history(state)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         wall_time = self._environment.get_wall_time()
         return Leader(
             leadership.term,
-            state,
-            {} if history is None else {state.job_id: history},
-            masked_sums,
+            replica.state,
+            {},
+            {},
             config.policy,
             config.rounds,
             now,
             period,
             wall_time,
+            key_capacity=config.key_capacity,
         )

@@ -31,7 +31,7 @@ async def end_interrupted_job(
         return
     is_recovered = state.job.version_entry is not None and isinstance(state.job.version_entry.body, LogRecovered)
     try:
-        history = await models.get_history(state)
+        history = await models.get_history(state, state.job_id)
         model, is_stored = history.model if history else None, True
     except BlobUnavailableError:
         if not (is_recovered and await _is_loss_accepted(state, models, await models.find_recoverable_model())):

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
+from weakref import WeakValueDictionary
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards, iterate_indexes
@@ -10,9 +11,10 @@ from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory, apply_step
-from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, JobState, JobSummary, LogRecovered, LogState, RoundSaved
 from padsum.protocol.messages import Publish
 from padsum.protocol.model import Model
 from padsum.replication.errors import BlobUnavailableError
@@ -24,34 +26,41 @@ ModelLoader = Callable[[bytes], Model]
 
 
 class ModelStore:
-    """Every replica keeps the current model, so that a new leader starts at once."""
+    """Every replica keeps each job's current model, so that a new leader starts at once."""
 
     def __init__(self, replica: LogReader, load_model: ModelLoader = load_model) -> None:
         self.load_model = load_model
         self._replica = replica
-        self._history: ModelHistory | None = None
-        # The last entry that `_history` includes.
-        self.entry_index = 0
+        # By job ID, with the last entry that the history includes.
+        self._histories: dict[str, tuple[ModelHistory, int]] = {}
         # From the last ForceRecovery request. After a restart, `padsum recover` repeats that request.
         self.accepted_loss = ModelLoss()
-        self._lock = asyncio.Lock()
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()
 
-    async def get_history(self, state: LogState) -> ModelHistory | None:
-        """Return the history that ends at `state.job.version`, or None if that has no model. It is safe to cancel."""
-        async with self._lock:
-            if not state.job.version.digest:
+    @property
+    def entry_index(self) -> int:
+        """The last entry that any model includes."""
+        return max((entry_index for _, entry_index in self._histories.values()), default=0)
+
+    def is_current(self, state: LogState, job_id: str) -> bool:
+        """Return whether `get_history` would read nothing."""
+        version, (history, entry_index) = state.get_job(job_id).version, self._histories.get(job_id, (None, 0))
+        return not version.digest or (
+            history is not None and (entry_index, history.model.digest) == (version.entry_index, version.digest)
+        )
+
+    async def get_history(self, state: LogState, job_id: str) -> ModelHistory | None:
+        """Return the history that ends at the job's version, or None if that has no model. It is safe to cancel."""
+        async with self._locks.setdefault(job_id, asyncio.Lock()):
+            if not (job := state.get_job(job_id)).version.digest:
                 return None
-            min_index = max(state.job.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
-            if self._history is not None and min_index <= self.entry_index <= state.job.version.entry_index:
-                # After a forced recovery, the history may belong to entries or blobs that the log has lost.
+            if job_id in self._histories and self._histories[job_id][1] <= job.version.entry_index:
+                # The history may be too old, or belong to entries or blobs that a forced recovery has lost.
                 with contextlib.suppress(ProtocolError, BlobUnavailableError):
-                    if (
-                        history := await self._replay_entries(self._history, state)
-                    ).model.digest == state.job.version.digest:
-                        return history
-            history = await load_checkpoint(self._replica, state.job.checkpoint.digest, self.load_model)
-            self.put_history(history, state.job.checkpoint.entry_index)
-            return await self._replay_entries(history, state)
+                    return await self._replay_entries(job_id, job)
+            history = await load_checkpoint(self._replica, job.checkpoint.digest, self.load_model)
+            self.put_history(job_id, history, job.checkpoint.entry_index)
+            return await self._replay_entries(job_id, job)
 
     async def find_recoverable_model(self) -> Model | None:
         return await find_recoverable_model(self._replica, self.load_model)
@@ -74,21 +83,35 @@ class ModelStore:
                     break
         return digest in digests and digests[-1] == earlier_digest
 
-    async def take_history(self, state: LogState) -> ModelHistory | None:
-        """Hand the history to a leader, which extends it itself."""
-        history = await self.get_history(state)
-        self.put_history(None, 0)
+    def put_history(self, job_id: str, history: ModelHistory, entry_index: int) -> None:
+        self._histories[job_id] = history, entry_index
+
+    def remove_job(self, job_id: str) -> None:
+        self._histories.pop(job_id, None)
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        for job_id in self._histories.keys() - job_ids:
+            self.remove_job(job_id)
+
+    async def _replay_entries(self, job_id: str, job: JobState) -> ModelHistory:
+        history, entry_index = self._histories[job_id]
+        first_index = max(entry_index + 1, job.checkpoint.entry_index - MAX_REPLAY_COUNT)
+        # The state lists the steps since the checkpoint, except for a job of an earlier release.
+        last_index = (job.version if job_id == UNNAMED_JOB_ID else job.checkpoint).entry_index
+        step_indexes = (index for index in job.step_indexes if index > max(entry_index, last_index))
+        async for entry in iterate_indexes(self._replica, [*range(first_index, last_index + 1), *step_indexes]):
+            if isinstance(entry.body, RoundSaved | JobChanged) and entry.body.job_id == job_id:
+                history = await _apply_entry(self._replica, history, entry, self.load_model)
+                self.put_history(job_id, history, entry.index)
+        if history.model.digest != job.version.digest:
+            raise ProtocolError(f"the entries of job_id={job_id} do not lead to its version")
+        self.put_history(job_id, history, job.version.entry_index)
         return history
 
-    def put_history(self, history: ModelHistory | None, entry_index: int) -> None:
-        """Take back the history of a leader whose term has ended."""
-        self._history, self.entry_index = history, entry_index
 
-    async def _replay_entries(self, history: ModelHistory, state: LogState) -> ModelHistory:
-        async for entry in iterate_entries(self._replica, self.entry_index + 1, state.job.version.entry_index):
-            history = await _apply_entry(self._replica, history, entry, self.load_model)
-            self.put_history(history, entry.index)
-        return history
+def summarize_job(model: Model, number: int, name: str) -> JobSummary:
+    cohort_ids = None if model.cohort_ids is None else tuple(sorted(model.cohort_ids))
+    return JobSummary(number, name, cohort_ids, model.is_finished, len(model.serialize()))
 
 
 def copy_logged_costs(model: GlobalModel, state: LogState) -> GlobalModel:
@@ -111,7 +134,13 @@ def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalMo
 async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader) -> ModelHistory:
     if not digest:
         raise BlobUnavailableError("a recovery has discarded the job, because no model of it remained")
-    return ModelHistory(load_model(await log.read_blob(digest)))
+    return ModelHistory(await asyncio.to_thread(_load_hashed_model, await log.read_blob(digest), load_model))
+
+
+def _load_hashed_model(data: bytes, load_model: ModelLoader) -> Model:
+    """The digest is cached, and would otherwise be computed on the event loop."""
+    _ = (model := load_model(data)).digest
+    return model
 
 
 async def replay_entries(

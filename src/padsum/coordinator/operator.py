@@ -12,21 +12,21 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import ModelStore, copy_logged_costs, find_recoverable_model
+from padsum.coordinator.job_control import JobControl
+from padsum.coordinator.models import ModelStore, find_recoverable_model
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.retention import complete_prunes, free_disk_space, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
-from padsum.coordinator.statistics import attach_statistic
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
-from padsum.learning.model import GlobalModel, has_settings, load_model
+from padsum.learning.model import GlobalModel
 from padsum.masking.layout import choose_round_field
 from padsum.protocol.costs import JobCosts
-from padsum.protocol.log import JobChanged, RosterChanged
+from padsum.protocol.log import JobState, RosterChanged
 from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
 from padsum.protocol.signing import verify_signature
@@ -99,6 +99,15 @@ class OperatorService:
         self.rosters = LatestRoster(config, lambda: replica.state.signed_roster, write_file)
         self._count_hospitals = count_hospitals
         self._roster_known_at = get_monotonic_time() + ROSTER_OFFER_TIMEOUT_S
+        self._job_control: JobControl | None = None
+
+    def get_job_control(self, term: LeaderTerm) -> JobControl:
+        if self._job_control is None or self._job_control.term is not term:
+            config, replica = self._config, self._replica
+            self._job_control = JobControl(
+                term, self.archive, config.policy, config.rounds, lambda: replica.get_unverified_reason() is None
+            )
+        return self._job_control
 
     async def run(self) -> None:
         """Maintain the roster, the job index and the prunes until cancelled."""
@@ -300,10 +309,12 @@ class OperatorService:
         match request:
             case requests.GetBudgetReports():
                 return term.leader.sessions.budgets
-            case requests.GetModel(None, None):
-                return requests.StoredModel(term.leader.state.job.version.round_id, _require_model(term).serialize())
-            case requests.GetProgress(None):
-                return _require_model(term).progress
+            case requests.GetModel(None, number) if served := await _find_served_model(term, number):
+                job, model = served
+                round_id = job.version.round_id if number is None else job.saved_round_id
+                return requests.StoredModel(round_id, await asyncio.to_thread(model.serialize))
+            case requests.GetProgress(number) if served := await _find_served_model(term, number):
+                return served[1].progress
             case requests.ChangeRoster(signed_roster):
                 try:
                     await self._change_roster(term, signed_roster)
@@ -311,13 +322,16 @@ class OperatorService:
                     # The request is idempotent, and the revocation of a coordinator ends the term that receives it.
                     raise NotLeaderError(str(error)) from None
                 await self._replica.wait_for_exclusions({item.member_id for item in signed_roster.roster.coordinators})
-            case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
-                async with term.quiesce_rounds():
-                    if not is_awaited():
-                        raise ReplicationError("the operator has given up while a round was active")
-                    reply = await self._change_job(term, request)
+            case requests.ReserveJobNumber():
+                return await self.get_job_control(term).reserve_number()
+            case requests.StartJob():
+                started = await self.get_job_control(term).start_job(request)
                 await self._replica.wait_for_saved_commits()
-                return reply
+                return started
+            case requests.UpdateJob() | requests.SetJobStatus() | requests.ScheduleJob():
+                warnings = await self.get_job_control(term).change_job(request, is_awaited)
+                await self._replica.wait_for_saved_commits()
+                return warnings
             case _:
                 return await self._query_archive(self.archive, request)
         return None
@@ -335,48 +349,17 @@ class OperatorService:
         async with term.quiesce_rounds():
             if is_committed():
                 return
-            if term.leader.job.history is not None:
-                choose_round_field(term.leader.job.history.model.task, len(roster.hospitals))
+            for job_id, job in term.leader.state.jobs.items():
+                if not job.is_ended and job.cohort_ids is None and (model := term.get_model(job_id)) is not None:
+                    choose_round_field(model.task, len(roster.hospitals))
             await term.commit_change(RosterChanged(signed_roster))
 
-    async def _change_job(
-        self, term: LeaderTerm, request: requests.StartJob | requests.UpdateJob | requests.SetJobStatus
-    ) -> bytes | None:
-        status = term.leader.state.job.status
-        if isinstance(request, requests.StartJob):
-            if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
-                raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
-            model = await attach_statistic(self.archive, load_model(request.model))
-            if model.job_id in term.leader.state.privacy_costs.jobs:
-                raise requests.JobStateError(f"job_id={model.job_id} has already been started")
-            choose_round_field(model.task, len(term.leader.sessions.member_ids))
-            await term.commit_change(JobChanged("running", model.digest, True, model.job_id), model)
-            return b"" if model.statistic is None else model.serialize()
-        model = _require_model(term)
-        if isinstance(request, requests.SetJobStatus):
-            if request.job_id not in (None, model.progress.job_id):
-                raise requests.JobStateError(f"job {model.job.name!r} has replaced job_id={request.job_id}")
-            request = requests.SetJobStatus(request.status)
-        is_neutral = request == requests.SetJobStatus("stopped") or (
-            isinstance(request, requests.UpdateJob)
-            and has_settings(model.progress, request.signed_job.decode_statement().job)
-        )
-        if status is None or (status == "stopped" and not is_neutral):
-            raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
-        model = copy_logged_costs(model, term.leader.state)
-        if isinstance(request, requests.UpdateJob):
-            model = await asyncio.to_thread(model.update_job, request.signed_job)
-        else:
-            status = request.status
-            if status == "running":
-                failures = model.progress.plugin_failures.reset_level()
-                model = model.replace_progress(replace(model.progress, plugin_failures=failures))
-        await term.commit_change(JobChanged(status, model.digest, False, model.job_id), model)
-        return None
 
-
-def _require_model(term: LeaderTerm) -> GlobalModel:
-    model = term.leader.job.history.model if term.leader.job.history is not None else None
-    if not isinstance(model, GlobalModel):
+async def _find_served_model(term: LeaderTerm, job_number: int | None) -> tuple[JobState, GlobalModel] | None:
+    """Return a job, by default the latest, with its current model. Return None if only the archive has that number."""
+    job_ids = [job_id for job_id, job in term.leader.state.jobs.items() if job_number in (None, job.number or None)]
+    if job_ids and isinstance(model := await term.wait_for_model(job_ids[-1]), GlobalModel):
+        return term.leader.state.get_job(job_ids[-1]), model
+    if job_number is None:
         raise requests.NoJobError
-    return model
+    return None

@@ -5,9 +5,10 @@ from typing import Annotated, Literal
 import msgspec
 
 from padsum.coordinator.maintenance_requests import GetLogPosition
+from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.signed_job import SignedJob
-from padsum.protocol.log import Entry, JobStatus, RoundSaved
+from padsum.protocol.log import Entry, IntervalSeconds, JobSchedule, JobStatus, RoundSaved, Weight
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.messages import Report
 from padsum.transport.rpc import RemoteError
@@ -24,6 +25,18 @@ class NoJobError(RemoteError):
 
 class JobStateError(RemoteError):
     """The job's status does not permit the request."""
+
+
+class JobEndedError(JobStateError):
+    """Only a new job can continue this one's work."""
+
+
+class JobConfigError(RemoteError, ConfigError):
+    """The federation cannot run a job with these settings."""
+
+
+class JobNumberTakenError(RemoteError):
+    """The job must be signed again, with a number from the current leader."""
 
 
 class PrunedError(RemoteError):
@@ -90,13 +103,16 @@ class GetAggregate(BaseRequest, frozen=True):
     round_id: int
 
 
-class StartJob(BaseRequest, frozen=True):
-    """`model` is the serialized initial model, which contains the JobSpec.
+class ReserveJobNumber(BaseRequest, frozen=True):
+    """Replies with the `job_number` to sign for a new job. This leader gives it to no other caller."""
 
-    The reply is the serialized model that has started if the leader has added a feature statistic, and else empty.
-    """
+
+class StartJob(BaseRequest, frozen=True):
+    """Replies with a StartedJob. `model` is the serialized initial model, which contains the JobSpec."""
 
     model: bytes
+    schedule: JobSchedule = JobSchedule()
+    is_dry_run: bool = False
 
 
 class UpdateJob(BaseRequest, frozen=True):
@@ -104,10 +120,18 @@ class UpdateJob(BaseRequest, frozen=True):
 
 
 class SetJobStatus(BaseRequest, frozen=True):
-    """With `job_id`, it is refused unless that is the latest job."""
+    """By default of the only unfinished job, or else of the latest."""
 
     status: JobStatus
     job_id: str | None = None
+
+
+class ScheduleJob(BaseRequest, frozen=True):
+    """None keeps a value."""
+
+    job_id: str
+    interval_s: IntervalSeconds | None = None
+    weight: Weight | None = None
 
 
 class OfferRoster(BaseRequest, frozen=True):
@@ -124,7 +148,9 @@ class ChangeRoster(BaseRequest, frozen=True):
 
 ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
 LeaderQuery = ArchiveQuery | GetBudgetReports
-LeaderRequest = LeaderQuery | StartJob | UpdateJob | SetJobStatus | ChangeRoster
+# The reply is a list of warnings.
+JobChange = UpdateJob | SetJobStatus | ScheduleJob
+LeaderRequest = LeaderQuery | ReserveJobNumber | StartJob | JobChange | ChangeRoster
 
 
 class QueryRemainingLog(BaseRequest, frozen=True):
@@ -196,6 +222,10 @@ class JobInfo(msgspec.Struct, frozen=True):
     def is_finished(self) -> bool:
         return self.planned_round_count is not None and self.round_count >= self.planned_round_count
 
+    @property
+    def is_unfinished(self) -> bool:
+        return self.status in ("queued", "running", "paused") and not self.is_finished
+
 
 class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_task_ids`.
@@ -218,6 +248,15 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     remaining_digest: bytes | None = None
     unknown_entries: tuple[Entry, ...]
     witnessed_task_ids: set[str]
+
+
+class StartedJob(msgspec.Struct, frozen=True):
+    """`model` is the serialized first version if the leader has added a feature statistic, and else empty."""
+
+    status: JobStatus
+    model: bytes = b""
+    warnings: list[str] = []
+    notes: list[str] = []
 
 
 class StoredModel(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
 from padsum.datasets.policy import VIEW_NAMES, LabelPolicy, Selection
 from padsum.errors import ConfigError, check_range
+from padsum.protocol.log import MAX_INTERVAL_S, MAX_WEIGHT
 
 BUILTIN_TRAINER: Final = "builtin"
 DEFAULT_DATASET_NAME: Final = "default"  # That of `learning.data`.
@@ -144,8 +145,15 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     label_map: dict[str, tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     hospital_ids: tuple[int, ...] | None = None  # The cohort. None is the whole roster, as it changes.
     dataset: str = DEFAULT_DATASET_NAME
+    # The log holds these two. `remove_schedule` unsets them in every signed statement and model.
+    interval_s: float | msgspec.UnsetType = msgspec.UNSET
+    weight: float | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.interval_s is not msgspec.UNSET:
+            check_range("job.interval_s", self.interval_s, 0, MAX_INTERVAL_S)
+        if self.weight is not msgspec.UNSET:
+            check_range("job.weight", self.weight, 1 / MAX_WEIGHT, MAX_WEIGHT)
         check_dataset_name("job.dataset", self.dataset)
         if self.hospital_ids is not None:
             _check_hospital_ids(self.hospital_ids)
@@ -309,6 +317,16 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
         parameter_count=parameter_count,
         optimizer="fedavg",
     )
+
+
+def get_schedule_keys(job: JobSpec) -> dict[str, float]:
+    """Return those fields of a JobSchedule that `job` sets."""
+    values = {"interval_s": job.interval_s, "weight": job.weight}
+    return {key: float(value) for key, value in values.items() if value is not msgspec.UNSET}
+
+
+def remove_schedule(job: JobSpec) -> JobSpec:
+    return msgspec.structs.replace(job, interval_s=msgspec.UNSET, weight=msgspec.UNSET)
 
 
 def set_default_label_policy(job: JobSpec) -> JobSpec:

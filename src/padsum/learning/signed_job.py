@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, remove_schedule
 from padsum.protocol.costs import JobId
 from padsum.protocol.operators import OperatorSignature, OperatorSigner
 
@@ -53,5 +53,5 @@ class JobDescription(msgspec.Struct, frozen=True):
 
 
 def sign_statement(statement: JobStatement, signer: OperatorSigner | None) -> SignedJob:
-    content = msgspec.msgpack.encode(statement)
+    content = msgspec.msgpack.encode(msgspec.structs.replace(statement, job=remove_schedule(statement.job)))
     return SignedJob(content, None if signer is None else signer.sign("job", content))

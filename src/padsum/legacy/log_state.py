@@ -74,6 +74,7 @@ def upgrade_log_state(data: bytes) -> bytes:
             "jobs": {} if old.version_entry == _NIL else {UNNAMED_JOB_ID: job},
             "version_entry": old.version_entry,
             "closed_round_count": old.job_closed_round_count,
+            "saved_round_id": saved_id,
             "pruned_indexes": {UNNAMED_JOB_ID: old.pruned_index} if old.pruned_index else {},
             "reserved_round_id": max(old.reserved_round_id, old.last_round_id),
             "saved_round_count": old.saved_round_count,

@@ -20,7 +20,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
-from padsum.protocol.log import Entry, JobStatus
+from padsum.protocol.log import Entry, JobSchedule, JobStatus
 from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.errors import DiskStalledError
@@ -46,7 +46,7 @@ REQUEST_TIMEOUT_S = 120.0
 SLOW_REPLY_S = 10.0
 
 Reply = TypeVar("Reply")
-JobRequest = requests.StartJob | requests.UpdateJob | requests.SetJobStatus
+JobRequest = requests.StartJob | requests.JobChange
 ReplicaStatuses = dict[int, ReplicationStatus]
 
 
@@ -319,15 +319,18 @@ class OperatorClient:
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
         return await self._query_log(requests.GetAggregate(round_id), requests.StoredAggregate)
 
-    async def start_job(self, model: bytes) -> bytes:
-        """Return the first version as the leader has committed it."""
-        return await self.call_leader(requests.StartJob(model), bytes) or model
+    async def reserve_job_number(self) -> int:
+        return await self.call_leader(requests.ReserveJobNumber(), int)
 
-    async def update_job(self, signed_job: SignedJob) -> None:
-        await self.call_leader(requests.UpdateJob(signed_job), type(None))
+    async def start_job(self, model: bytes, schedule: JobSchedule, is_dry_run: bool = False) -> requests.StartedJob:
+        return await self.call_leader(requests.StartJob(model, schedule, is_dry_run), requests.StartedJob)
+
+    async def update_job(self, signed_job: SignedJob) -> list[str]:
+        """Return warnings."""
+        return await self.call_leader(requests.UpdateJob(signed_job), list[str])
 
     async def set_job_status(self, status: JobStatus, job_id: str | None = None) -> None:
-        await self.call_leader(requests.SetJobStatus(status, job_id), type(None))
+        await self.call_leader(requests.SetJobStatus(status, job_id), list[str])
 
     async def change_roster(self, signed_roster: SignedRoster) -> None:
         # The revocation of a coordinator starts a new generation.

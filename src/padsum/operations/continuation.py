@@ -1,15 +1,16 @@
 """How the work of a job that has ended goes on in a new job, from its last model."""
 
 import shlex
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
-from padsum.coordinator.requests import JobInfo, JobStateError
+from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
+from padsum.operations.results import find_job
 
 Result = TypeVar("Result")
 
@@ -22,22 +23,29 @@ def describe_continuation(directory: Path, job: JobInfo | None, *options: str) -
     round_count = max(job.planned_round_count - job.round_count, min(job.planned_round_count, MIN_FINAL_JOB_ROUNDS))
     export = ["export", str(directory), "--job", str(job.number), "--output", path, "--overwrite"]
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
+    start += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
+    start += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
     return (
         f"To continue job {job.number} from its last model, as a new job with a new privacy budget:\n"
         f"  padsum {shlex.join(export)} && padsum {shlex.join([*start, *options])}"
     )
 
 
-async def change_job(client: OperatorClient, directory: Path, change: Awaitable[Result]) -> Result:
-    """Await `change`. If it is refused for a stopped job, the error names the commands that continue that job."""
+async def change_job(
+    client: OperatorClient, directory: Path, job_reference: str | None, change: Callable[[JobInfo], Awaitable[Result]]
+) -> Result:
+    """Apply `change` to a job. If that has ended and refuses it, the error names the commands that continue the job."""
+    job = await find_job(client, job_reference)
     try:
-        return await change
+        return await change(job)
     except JobStateError as error:
-        job = (await client.list_jobs())[-1]
-        if job.status != "stopped":
+        if not isinstance(error, JobEndedError) and job.status != "stopped":
+            raise
+        job = await find_job(client, job.number)
+        if job.status == "ended":
             raise
         # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
-        is_unprotected = (await client.get_progress()).has_record_level_rounds
+        is_unprotected = (await client.get_progress(job.number)).has_record_level_rounds
         options = [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * is_unprotected
         raise JobStateError(f"{error}\n{describe_continuation(directory, job, *options)}") from None
 

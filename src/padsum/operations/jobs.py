@@ -1,49 +1,66 @@
 """Builds, starts and updates training jobs."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
-from padsum.coordinator.requests import JobStateError
+from padsum.coordinator.requests import JobNumberTakenError, JobStateError, ScheduleJob
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
-from padsum.formatting import format_ids
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.job import (
     JobSpec,
     TensorRoles,
     describe_unused_settings,
+    get_schedule_keys,
     remove_fingerprint,
+    remove_schedule,
     set_default_label_policy,
 )
-from padsum.learning.model import GlobalModel, create_model, get_min_rounds, load_model, sign_update
+from padsum.learning.model import GlobalModel, create_model, get_min_rounds, has_settings, load_model, sign_update
 from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_default_duration, set_partition_count
-from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
+from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
+from padsum.operations.results import fetch_progress
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import JobSchedule
 from padsum.protocol.operators import verify_operator_signature
-
-MAX_LISTED_HOSPITAL_COUNT = 20
-# A faulty hospital that reports more lost jobs than this is ignored.
-MAX_LOST_COUNT = 1000
 
 WarningCallback = Callable[[str], object]
 
 
+class Submission(NamedTuple):
+    """`notes` say how the job fits beside the others."""
+
+    model: GlobalModel
+    number: int
+    is_queued: bool
+    notes: list[str]
+
+
 async def start_job(
-    client: OperatorClient, job: JobSpec, weights_path: Path | None, report_warning: WarningCallback
-) -> GlobalModel:
-    """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
+    client: OperatorClient,
+    job: JobSpec,
+    weights_path: Path | None,
+    report_warning: WarningCallback,
+    is_dry_run: bool = False,
+) -> Submission:
+    """Sign `job`, and start or queue it. A plug-in trainer runs here once, for its parameters.
+
+    Concurrent calls may share `client`. With `is_dry_run`, the leader only checks the job.
+    """
     signer = client.config.load_signer()
     job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
     if warning := describe_unused_settings(job):
@@ -51,20 +68,28 @@ async def start_job(
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
-    job_number = await _choose_job_number(client)
-    model = await asyncio.to_thread(create_model, job, parameters, signer, job_number, weights_path is not None)
-    await _check_lifetime_budgets(client, model.progress, report_warning)
-    return await asyncio.to_thread(load_model, await client.start_job(model.serialize()))
+    schedule = JobSchedule(**get_schedule_keys(job))
+    while True:
+        number = 1 if is_dry_run else await client.reserve_job_number()
+        model = await asyncio.to_thread(create_model, job, parameters, signer, number, weights_path is not None)
+        # A new leader does not know its predecessor's reservations.
+        with contextlib.suppress(JobNumberTakenError):
+            started = await client.start_job(model.serialize(), schedule, is_dry_run)
+            break
+    for warning in started.warnings:
+        report_warning(warning)
+    model = await asyncio.to_thread(load_model, started.model) if started.model else model
+    return Submission(model, number, started.status == "queued", started.notes)
 
 
 def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warning: WarningCallback) -> JobSpec:
     training_budget = calibrate_budget(job.privacy) * get_split_weight(job, "train") ** 2
-    if not can_detect_failures(job, training_budget, len(status.hospitals)):
+    if not can_detect_failures(job, training_budget, cohort_size := len(job.hospital_ids or status.hospitals)):
         report_warning(
-            f"With epsilon={job.privacy.epsilon:g} and {len(status.hospitals)} hospitals, the noise can hide that the "
+            f"With epsilon={job.privacy.epsilon:g} and {cohort_size} hospitals, the noise can hide that the "
             "plug-in fails everywhere. Have a site check its own `padsum status` after the first round."
         )
-    return set_default_duration(job, status.round_interval_s)
+    return set_default_duration(job, get_schedule_keys(job).get("interval_s", status.round_interval_s))
 
 
 async def update_job(
@@ -73,13 +98,32 @@ async def update_job(
     assignments: list[str] | None,
     report_warning: WarningCallback,
     review_unsigned: Callable[[JobSpec], object],
+    job_reference: str | None = None,
 ) -> JobProgress:
-    """Sign the next revision of the current job. Without changes, this only replaces the signature.
+    """Sign the next revision of a job. Without changes, this only replaces the signature.
 
-    The settings of an unsigned job rest on the leader's word, so `review_unsigned` gets them first and may raise.
+    A change of `interval_s` or `weight` alone needs no revision. The settings of an unsigned job rest on the leader's
+    word, so `review_unsigned` gets them first and may raise.
     """
-    signer, progress = client.config.load_signer(), await client.get_progress()
+    progress = await fetch_progress(client, job_reference)
     job = build_job(job_path, assignments, base_job=progress.job)
+    schedule_keys, job = get_schedule_keys(job), remove_schedule(job)
+    if not (schedule_keys and has_settings(progress, job)):
+        progress = await _sign_revision(client, progress, job, report_warning, review_unsigned)
+    if schedule_keys:
+        for warning in await client.call_leader(ScheduleJob(progress.job_id, **schedule_keys), list[str]):
+            report_warning(warning)
+    return progress
+
+
+async def _sign_revision(
+    client: OperatorClient,
+    progress: JobProgress,
+    job: JobSpec,
+    report_warning: WarningCallback,
+    review_unsigned: Callable[[JobSpec], object],
+) -> JobProgress:
+    signer = client.config.load_signer()
     if warning := describe_unused_settings(job):
         report_warning(warning)
     if progress.round_count < job.rounds < (min_rounds := get_min_rounds(progress, job)):
@@ -91,18 +135,10 @@ async def update_job(
         signed_job = sign_update(progress, job, signer)
     except ConfigError as error:
         raise JobStateError(str(error)) from None
-    if (budget := calibrate_budget(job.privacy)) > progress.budget:
-        await _check_lifetime_budgets(client, replace(progress, job=job, budget=budget), report_warning)
-    await client.update_job(signed_job)
+    for warning in await client.update_job(signed_job):
+        report_warning(warning)
     revision = signed_job.decode_statement().revision
-    return replace(progress, job=job, budget=budget, revision=revision, signed_job=signed_job)
-
-
-async def _choose_job_number(client: OperatorClient) -> int:
-    """Skip the numbers of the jobs that hospitals hold and a recovery has lost."""
-    last_number = max((job.number for job in await client.list_jobs()), default=0)
-    numbers = (report.job_number for report in (await client.get_budget_reports()).values())
-    return max([last_number, *(number for number in numbers if number <= last_number + MAX_LOST_COUNT)]) + 1
+    return replace(progress, job=job, budget=calibrate_budget(job.privacy), revision=revision, signed_job=signed_job)
 
 
 def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:
@@ -119,22 +155,6 @@ def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bo
             f"the leader reports settings of job_id={progress.job_id} that its signature does not cover"
         )
     return True
-
-
-async def _check_lifetime_budgets(
-    client: OperatorClient, progress: JobProgress, report_warning: WarningCallback
-) -> None:
-    """Raise ConfigError if too few hospitals have the lifetime privacy budget to finish the job."""
-    reports = await client.get_budget_reports()
-    costs = {key: report.remaining_cost + progress.spent_cost for key, report in reports.items()}
-    if not (short_ids := [key for key, cost in costs.items() if describe_lifetime_shortage(progress, cost)]):
-        return
-    hospitals = format_ids("hospital", short_ids, MAX_LISTED_HOSPITAL_COUNT)
-    message = f"{hospitals} cannot contribute: {describe_lifetime_shortage(progress, min(costs.values()))}"
-    status = await client.get_status()
-    if len(status.hospitals) - len(short_ids) < status.policy.min_participants:
-        raise ConfigError(message)
-    report_warning(message)
 
 
 def build_job(

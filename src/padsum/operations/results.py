@@ -4,7 +4,7 @@ import bisect
 import contextlib
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -22,6 +22,7 @@ from padsum.learning.weights import Weights, get_weights
 from padsum.operations.backup_archive import BackupArchive
 from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
 from padsum.operations.client import OperatorClient
+from padsum.operations.job_selection import select_job
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.aggregate import decode_aggregate
 from padsum.storage import path_exists
@@ -43,27 +44,17 @@ async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
             yield client
 
 
-def describe_job(job: JobInfo) -> dict[str, Any]:
-    """Return the fields of `job` that users see."""
-    fields = msgspec.structs.asdict(job) | {"status": "finished" if job.is_finished else job.status}
-    fields["number"] = job.number if job.number > 0 else None
-    return {name: value for name, value in fields.items() if not name.endswith(("_index", "_indexes", "_digest"))}
+async def find_job(source: ResultSource, reference: str | int | None) -> JobInfo:
+    """See `select_job`."""
+    if not (jobs := await source.list_jobs()) and reference is None:
+        raise NoJobError
+    return select_job(jobs, reference)
 
 
 async def find_job_number(source: ResultSource, reference: str | None) -> int | None:
-    """Resolve a job's number, ID or name. None stands for the latest job."""
-    if reference is None:
-        return None
+    """Return None for the default of a source without jobs, which then raises its own error."""
     jobs = await source.list_jobs()
-    matches = [job for job in jobs if str(reference) in (job.number > 0 and str(job.number), job.job_id)]
-    matches = matches or [job for job in jobs if reference == job.name]
-    if not matches:
-        raise ConfigError(f"job={reference!r} is no number, ID or name in `padsum job list`")
-    if len(matches) > 1:
-        raise ConfigError(
-            f"job={reference!r} matches several jobs; give one of the IDs {[job.job_id for job in matches]}"
-        )
-    return matches[0].number
+    return select_job(jobs, reference).number if jobs or reference is not None else None
 
 
 async def fetch_progress(source: ResultSource, job_reference: str | None = None) -> JobProgress:
@@ -75,7 +66,8 @@ async def fetch_weights(
 ) -> Weights:
     if job_reference is not None and round_id is not None:
         raise ConfigError(f"job={job_reference!r} cannot be combined with round={round_id}, which decides the job")
-    stored = await source.get_model(round_id, await find_job_number(source, job_reference))
+    number = await find_job_number(source, job_reference) if round_id is None else None
+    stored = await source.get_model(round_id, number)
     return get_weights(load_model(stored.model), is_best)
 
 
@@ -86,9 +78,7 @@ class JobResults(NamedTuple):
 
 
 async def fetch_job_results(source: ResultSource, job_reference: str | None) -> JobResults:
-    if not (jobs := await source.list_jobs()):
-        raise NoJobError
-    number = await find_job_number(source, job_reference) or jobs[-1].number
+    number = (await find_job(source, job_reference)).number
     model = load_model((await source.get_model(None, number)).model)
     # A running job may have saved rounds since the first call.
     job = next(job for job in await source.list_jobs() if job.number == number)

@@ -78,6 +78,9 @@ class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     jobs: dict[JobId, JobCosts] = {}
 
+    def is_open(self, job_id: str) -> bool:
+        return self.jobs.get(job_id, JobCosts()).state == "open"
+
     def get_split_costs(self, job_id: str) -> dict[Split, float]:
         """Return the costs of a hospital in every round."""
         return {split: item.total_cost for split, item in self.jobs.get(job_id, JobCosts()).splits.items()}

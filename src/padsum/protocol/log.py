@@ -18,17 +18,23 @@ from padsum.protocol.signing import Signer, compute_digest, encode_canonically, 
 
 JobStatus = Literal["queued", "running", "paused", "stopped"]
 ENTRY_FORMAT_VERSION: Final = 2
-# The state keeps this many ended jobs, so that a hospital that was absent still gets their last models.
+# A new job leaves this many ended jobs in the state, with models of this size together. Coordinators keep those in
+# memory, so that a hospital that was absent still gets them.
 MAX_ENDED_JOB_COUNT: Final = 32
+MAX_ENDED_MODEL_BYTES: Final = 128 * 2**20
 MAX_UNFINISHED_JOB_COUNT: Final = 960
 MAX_INTERVAL_S: Final = 31 * 86_400
+MAX_WEIGHT: Final = 1000
+
+IntervalSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_INTERVAL_S)]
+Weight = Annotated[float, msgspec.Meta(ge=1 / MAX_WEIGHT, le=MAX_WEIGHT)]
 
 
 class JobSchedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The job keys that no operator signs. `interval_s` is 0 for an unpaced job, and None for `rounds.interval_s`."""
 
-    interval_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_INTERVAL_S)] | None = None
-    weight: Annotated[float, msgspec.Meta(ge=0.001, le=1000)] = 1.0
+    interval_s: IntervalSeconds | None = None
+    weight: Weight = 1.0
 
 
 class JobSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -38,6 +44,7 @@ class JobSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str = ""
     cohort_ids: tuple[int, ...] | None = None
     is_finished: bool = False
+    model_bytes: int = 0
 
 
 class BaseBody(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -131,7 +138,10 @@ class JobChanged(BaseBody, frozen=True):
 
 
 class JobScheduled(BaseBody, frozen=True):
-    """Pauses or resumes a job, or changes its schedule. Its model version stays."""
+    """Pauses or resumes a job, or changes its schedule. Its model version stays.
+
+    It also stops a job whose model is unavailable.
+    """
 
     job_id: str
     status: JobStatus
@@ -251,6 +261,7 @@ class JobState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str = ""
     cohort_ids: tuple[int, ...] | None = None
     is_finished: bool = False
+    model_bytes: int = 0
     interval_s: float | None = None
     weight: float = 1.0
     # The job's intervals count from this time: that of its start, its resumption or the last change of `interval_s`.
@@ -341,6 +352,7 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Of releases up to 0.4.0, this includes only the last job's rounds.
     closed_round_count: int = 0
     saved_round_count: int = 0
+    saved_round_id: int = 0  # The highest.
     abandoned_round_count: int = 0
     update_count: int = 0
     used_key_bytes: int = 0

@@ -1,5 +1,6 @@
 """The rules by which each entry of the round log changes its state."""
 
+from itertools import accumulate
 from typing import cast
 
 from msgspec.structs import asdict, replace
@@ -10,6 +11,7 @@ from padsum.protocol.costs import PrivacyCosts
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import (
     MAX_ENDED_JOB_COUNT,
+    MAX_ENDED_MODEL_BYTES,
     AggregatesPruned,
     Body,
     CostsMigrated,
@@ -105,6 +107,8 @@ def _apply_job_change(state: LogState, entry: Entry, body: JobChanged) -> LogSta
         step_indexes=(),
         **(asdict(body.summary) if body.summary else {}),
     )
+    if previous.is_finished and not job.is_ended and not state.privacy_costs.is_open(body.job_id):
+        raise LogError(f"job_id={body.job_id} cannot be extended, since a later job has started")
     return replace(
         _put_job(state, body.job_id, _set_schedule(previous, job, body.schedule or job.schedule, entry)),
         last_job_number=max(state.last_job_number, job.number),
@@ -128,17 +132,20 @@ def _add_job(state: LogState, entry: Entry, body: JobChanged) -> LogState:
     if body.job_id in state.jobs or body.job_id in state.privacy_costs.jobs:
         raise LogError(f"job_id={body.job_id} has already been started")
     round_id = state.version.round_id
-    ended_ids = sorted(
-        (job_id for job_id, job in state.jobs.items() if job.is_ended),
-        key=lambda job_id: state.jobs[job_id].checkpoint.entry_index,
-    )
-    evicted_ids = {UNNAMED_JOB_ID, *ended_ids[:-MAX_ENDED_JOB_COUNT]}
+    evicted_ids = {UNNAMED_JOB_ID, *_select_evicted_ids(state)}
     jobs = {job_id: job for job_id, job in state.jobs.items() if job_id not in evicted_ids}
     return replace(
         state,
         jobs=jobs | {body.job_id: JobState(version=ModelVersion(round_id), last_round_id=state.last_round_id)},
         privacy_costs=state.privacy_costs.end_jobs(evicted_ids, "closed"),
     )
+
+
+def _select_evicted_ids(state: LogState) -> list[str]:
+    ended_ids = [job_id for job_id, job in state.jobs.items() if job.is_ended]
+    ended_ids.sort(key=lambda job_id: -state.jobs[job_id].checkpoint.entry_index)
+    totals = accumulate(state.jobs[job_id].model_bytes for job_id in ended_ids[:MAX_ENDED_JOB_COUNT])
+    return ended_ids[sum(total_bytes <= MAX_ENDED_MODEL_BYTES for total_bytes in totals) :]
 
 
 def _change_job_costs(state: LogState, body: JobChanged) -> PrivacyCosts:
@@ -156,7 +163,10 @@ def _change_job_costs(state: LogState, body: JobChanged) -> PrivacyCosts:
 
 def _apply_schedule(state: LogState, entry: Entry, body: JobScheduled) -> LogState:
     previous = _require_job(state, body.job_id)
-    if body.status != previous.status and {body.status, previous.status} != {"running", "paused"}:
+    if body.status == "stopped":
+        _require_no_round(previous, body)
+        state = replace(state, privacy_costs=state.privacy_costs.add_job(body.job_id).end_jobs([body.job_id], "closed"))
+    elif body.status != previous.status and {body.status, previous.status} != {"running", "paused"}:
         raise LogError(f"JobScheduled cannot change job_id={body.job_id} from {previous.status} to {body.status}")
     job = _set_schedule(previous, replace(previous, status=body.status), body.schedule, entry)
     return replace(_put_job(state, body.job_id, job), version_entry=entry)
@@ -278,6 +288,7 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
         _put_job(state, body.job_id, job),
         version_entry=entry,
         saved_round_count=state.saved_round_count + 1,
+        saved_round_id=max(state.saved_round_id, body.round_id),
         update_count=state.update_count + len(body.participant_ids),
         used_key_bytes=state.used_key_bytes + body.used_key_bytes,
         drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes + (body.lost_key_bytes or 0),

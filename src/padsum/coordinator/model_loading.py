@@ -1,0 +1,114 @@
+"""Keeps the model of every job in memory. Each job has its own task, so a large or lost model delays no other."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from padsum.coordinator.models import ModelStore
+from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.term import LeaderTerm
+from padsum.errors import PadsumError
+from padsum.protocol.log import JobState, RoundClosed
+from padsum.replication.errors import BlobUnavailableError, ReplicationError
+
+RETRY_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class ModelLoading:
+    def __init__(self, replica: RoundReplica, models: ModelStore, get_wall_time: Callable[[], float]) -> None:
+        self._replica, self._models, self._get_wall_time = replica, models, get_wall_time
+        # By job ID, the failure of the last attempt.
+        self.errors: dict[str, PadsumError] = {}
+
+    async def follow_log(self) -> None:
+        """As a follower, apply each committed round, until cancelled."""
+        self._clear_errors()
+        updates: dict[str, asyncio.Task[None]] = {}
+        # A former leader's models can be ahead of its disk.
+        index = max(self._models.entry_index, 1)
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await self._replica.wait_for_entry(index)
+                state = self._replica.state
+                self._models.retain_jobs(state.jobs.keys())
+                updates = {job_id: task for job_id, task in updates.items() if not task.done()}
+                for job_id in state.jobs:
+                    if job_id not in updates and not self._models.is_current(state, job_id):
+                        updates[job_id] = tasks.create_task(self._retry_load(job_id, self._update_model))
+                index = state.index + 1
+
+    async def serve_jobs(self, term: LeaderTerm) -> None:
+        """Give the leader of `term` each job that it has inherited."""
+
+        async def serve_job(job_id: str) -> None:
+            state = term.leader.state
+            if (history := await self._models.get_history(state, job_id)) is not None:
+                masked_sums = await self._read_masked_sums(state.get_job(job_id))
+                await term.add_job(job_id, history, masked_sums, self._get_wall_time())
+            # The leader extends the history itself.
+            self._models.remove_job(job_id)
+
+        self._clear_errors()
+        async with asyncio.TaskGroup() as tasks:
+            for job_id in term.leader.state.jobs:
+                tasks.create_task(self._retry_load(job_id, serve_job))
+
+    def keep_models(self, term: LeaderTerm) -> None:
+        """Take back the models of a leader whose term has ended."""
+        for job_id, job in term.leader.jobs.items():
+            if job.history is not None:
+                self._models.put_history(job_id, job.history, term.leader.state.jobs[job_id].version.entry_index)
+
+    async def _update_model(self, job_id: str) -> None:
+        while not self._models.is_current(self._replica.state, job_id):
+            await self._models.get_history(self._replica.state, job_id)
+
+    async def _retry_load(self, job_id: str, load_model: Callable[[str], Awaitable[None]]) -> None:
+        while True:
+            try:
+                await load_model(job_id)
+                break
+            except PadsumError as error:
+                if str(error) != str(self.errors.get(job_id)):
+                    logger.warning("cannot rebuild the current model yet: %s", error, extra={"job_id": job_id})
+                self.errors[job_id] = error
+                self._report_errors()
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        if self.errors.pop(job_id, None):
+            self._report_errors()
+
+    def _clear_errors(self) -> None:
+        self.errors.clear()
+        self._report_errors()
+
+    def _report_errors(self) -> None:
+        """The lost model of an earlier job that has ended is left to the replicas' repair."""
+        state = self._replica.state
+        problems = (
+            describe_missing_model(error, job.number)
+            for job_id, job in state.jobs.items()
+            if isinstance(error := self.errors.get(job_id), BlobUnavailableError)
+            and (not job.is_ended or job_id == next(reversed(state.jobs)))
+        )
+        self._replica.model_problem = next(problems, None)
+
+    async def _read_masked_sums(self, job: JobState) -> dict[int, bytes]:
+        masked_sums = {}
+        for entry in job.closed_entries:
+            if isinstance(closed := entry.body, RoundClosed):
+                try:
+                    masked_sums[closed.round_id] = await self._replica.read_blob(closed.masked_sum_digest)
+                except ReplicationError as error:
+                    # The round was never saved, so the leader may abandon it.
+                    logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
+        return masked_sums
+
+
+def describe_missing_model(error: BlobUnavailableError, job_number: int = 0) -> str:
+    return (
+        f"{f'in job {job_number}, ' if job_number else ''}the current model cannot be rebuilt: {error}; start a "
+        "coordinator that has that file, or copy it from a backup's blobs/ to data/replica/blobs/; `padsum recover` "
+        "returns to an earlier model instead"
+    )
