@@ -49,7 +49,7 @@ def test_prune_keeps_the_model_and_report_of_a_finished_job(cluster, tmp_path):
     shutil.rmtree(cluster.directory / "coordinator-0/data")
     cluster.start()
     cluster.wait_for_status(lambda status: status.replication.replicas[0].state == "follower", "it has caught up")
-    name = cluster.call_operator(lambda client: client.list_jobs())[0].archived_digest.hex()
+    name = cluster.call_operator(lambda client: client.list_jobs())[0].version_digest.hex()
     assert len(list(cluster.directory.glob(f"coordinator-*/data/replica/blobs/*/{name}"))) == 3
 
 
