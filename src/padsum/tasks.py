@@ -60,6 +60,40 @@ class Notifier:
                     await self._event.wait()
 
 
+class ConditionNotifier:
+    """Like Notifier, for frequent events with many waiters: it wakes only those whose condition holds."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], Callable[[], object]] = {}
+        self._is_check_scheduled = False
+
+    def notify(self) -> None:
+        """The conditions are evaluated in the next iteration of the event loop, once for all calls until then."""
+        if self._waiters and not self._is_check_scheduled:
+            self._is_check_scheduled = True
+            next(iter(self._waiters)).get_loop().call_soon(self._check_conditions)
+
+    async def wait_until(self, condition: Callable[[], object], timeout_s: float | None = None) -> None:
+        """Return once `condition` holds, or after `timeout_s`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    self._waiters[future := asyncio.get_running_loop().create_future()] = condition
+                    try:
+                        await future
+                    finally:
+                        del self._waiters[future]
+
+    def _check_conditions(self) -> None:
+        self._is_check_scheduled = False
+        for future, condition in self._waiters.items():
+            try:
+                if not future.done() and condition():
+                    future.set_result(None)
+            except Exception as error:
+                future.set_exception(error)
+
+
 async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[[], Awaitable[None]]) -> None:
     """Run `serve`. A cancellation lets it go on during `drain`, for up to MAX_DRAIN_S, and a second one ends both."""
     async with asyncio.TaskGroup() as tasks:

@@ -187,6 +187,7 @@ STORAGE_FUNCTIONS = {
 # The small counts make a short run cross segments and read old records from them.
 REPLICA_DISK = ReplicaDisk(
     write_durably=write_durably,
+    rewrite_durably=write_durably,
     append_durably=STORAGE_FUNCTIONS["append_durably"],
     create_directory=STORAGE_FUNCTIONS["create_directory"],
     sync_directory=STORAGE_FUNCTIONS["sync_directory"],

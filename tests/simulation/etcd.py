@@ -129,7 +129,7 @@ class EtcdServer:
         self.kill()
         await asyncio.sleep(0.005 if self.process.is_alive else 0)
 
-    async def watch_member(self, is_urgent, on_status):
+    async def watch_member(self, wait_for_urgency, on_status):
         while True:
             await asyncio.sleep(STATUS_INTERVAL_S)
             on_status()

@@ -116,6 +116,7 @@ class ReplicaCluster:
     def start(self, *replica_ids):
         disk = Disk(
             write_durably=partial(self._write_unless_full, storage.write_durably),
+            rewrite_durably=partial(self._write_unless_full, storage.rewrite_durably),
             append_durably=partial(self._write_unless_full, storage.append_durably),
         )
         for key in replica_ids or range(len(self.configs)):

@@ -1,4 +1,4 @@
-"""What orders round logs. Their work is the model versions: saved rounds, changes of a job, and forced recoveries."""
+"""What orders round logs. Their work is the saved rounds and changes of all jobs, and forced recoveries."""
 
 from padsum.protocol.log import Entry, LogRecovered, LogState, RosterChanged, RoundClosed, RoundSaved
 from padsum.replication.messages import EntrySummary, Lineage
@@ -16,7 +16,7 @@ def build_lineage(
         last_rank=_get_rank(head_state),
         recovery=get_recovery(head_state),
         # Hospitals accept only rising versions, so the log that they have followed last has the highest saved round.
-        saved_id=head_state.job.saved_round_id,
+        saved_id=max((job.saved_round_id for job in head_state.jobs.values()), default=0),
         missing=missing,
     )
 
@@ -33,8 +33,8 @@ def build_entry_summary(entry: Entry) -> EntrySummary:
 def get_recovery(state: LogState) -> EntrySummary:
     """A state of release 0.3.0 or earlier lacks the recovery's time. That of the last version is its upper bound."""
     wall_time = state.forced_recovery_time
-    if state.forced_recovery_term and not wall_time and state.job.version_entry is not None:
-        wall_time = state.job.version_entry.wall_time
+    if state.forced_recovery_term and not wall_time and state.version_entry is not None:
+        wall_time = state.version_entry.wall_time
     return EntrySummary(LogPosition(), state.forced_recovery_term, state.last_round_id, wall_time)
 
 
@@ -42,13 +42,13 @@ def _get_rank(state: LogState) -> tuple[float, ...]:
     """Hospitals also hold closed rounds and rosters. A restored leader may repeat a roster, at a later time."""
     entry = state.witness_entry
     if entry is not None and isinstance(entry.body, RosterChanged):
-        return state.job.closed_round_count, entry.body.signed_roster.roster.version, -entry.wall_time
-    return (state.job.closed_round_count,)
+        return state.closed_round_count, entry.body.signed_roster.roster.version, -entry.wall_time
+    return (state.closed_round_count,)
 
 
 def _get_work(state: LogState, has_configured_job: bool) -> EntrySummary:
     """A leader starts the configured job in any empty log, so that entry is no work."""
-    entry = state.job.version_entry
+    entry = state.version_entry
     if entry is None or (has_configured_job and entry.index == state.first_job_index):
         return EntrySummary()
     return build_entry_summary(entry)

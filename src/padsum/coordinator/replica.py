@@ -129,6 +129,8 @@ class RoundReplica(Replica[Entry, LogState]):
         # Why this coordinator cannot rebuild the current model.
         self.model_problem: str | None = None
         self._term: RoundLeadership | None = None
+        # The result of `build_lineage`, after what identifies its arguments.
+        self._lineage: tuple[object, Lineage] = None, Lineage()
         self._restart_requested = asyncio.Event()
         # What precedes an operator's restart. A coordinator also drains its aggregator.
         self.drain: Callable[[], Awaitable[None]] = self.prepare_stop
@@ -274,9 +276,13 @@ class RoundReplica(Replica[Entry, LogState]):
     def _get_lineage(self) -> Lineage:
         # A follower only lags, and a leader is vetoed only once it has confirmed its term.
         missing = self._witnesses.get_missing() if self.leader_id is None or self._get_veto() else None
-        lineage = build_lineage(self.state, self._store.head_state, missing, self._config.job is not None)
+        if (key := (self.state.head_hash, self._store.head_state.head_hash, missing)) != self._lineage[0]:
+            self._lineage = (
+                key,
+                build_lineage(self.state, self._store.head_state, missing, self._config.job is not None),
+            )
         return replace(
-            lineage,
+            self._lineage[1],
             is_blocked=self._staleness.is_pending(self._machine.view) or self.model_problem is not None,
             verified_generation=self._staleness.verified_number,
         )

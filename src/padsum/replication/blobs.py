@@ -1,7 +1,8 @@
 """Files that are named by the SHA-256 of their content. All functions block."""
 
 import hashlib
-from collections.abc import Callable, Collection, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,12 +11,32 @@ from padsum.storage import list_directory, read_if_exists
 
 # A commit has fewer blobs than this, so it never waits for a sync of the whole file system.
 MIN_BULK_FILE_COUNT = 8
+RECENT_BLOB_COUNT = 512
 # A staged blob whose entry has not followed by then is deleted. No round lasts longer.
 STAGING_LIFETIME_S = 600.0
 
 
 def has_digest(data: bytes, digest: bytes) -> bool:
     return hashlib.sha256(data).digest() == digest
+
+
+class RecentSizes:
+    """The candidates for the maximum of the last RECENT_BLOB_COUNT sizes: those that no later size has reached."""
+
+    def __init__(self) -> None:
+        self._count = 0
+        self._candidates = deque([(0, 0)])
+
+    def __iter__(self) -> Iterator[int]:
+        return (size_bytes for _, size_bytes in self._candidates)
+
+    def append(self, size_bytes: int) -> None:
+        self._count += 1
+        while self._candidates and self._candidates[-1][1] <= size_bytes:
+            self._candidates.pop()
+        self._candidates.append((self._count, size_bytes))
+        if self._candidates[0][0] <= self._count - RECENT_BLOB_COUNT:
+            self._candidates.popleft()
 
 
 class StagedBlob(NamedTuple):

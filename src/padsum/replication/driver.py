@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import logging
+import math
 from abc import ABC, abstractmethod
+from collections import deque
 from functools import partial
 from typing import Any, Generic
 
@@ -35,13 +37,15 @@ from padsum.replication.staging import BlobStager
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
 from padsum.replication.unconfirmed import find_incomplete_index
-from padsum.tasks import Notifier
+from padsum.tasks import ConditionNotifier
 
 # A commit that etcd has not answered through any replica for this many failure timeouts ends the term. No successor
 # could take a term meanwhile either, so only a new generation can help, and that is a last resort.
 COMMIT_TIMEOUT_FACTOR = 5
 # A peer whose disk hangs delays a recovery with a damaged log by at most this.
 SEGMENT_FETCH_TIMEOUT_S = 5.0
+# Above this rate, the next entry or the next regular report tells the followers of a commit.
+BUSY_COMMITS_PER_S = 8
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +63,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         # The application's clients that reach this replica, and how many of them it needs for any work.
         self.client_count = self.min_client_count = 0
         self._config, self._observer, self._environment = config, observer, environment
+        self._polled = ConditionNotifier()
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
         directory = config.data_directory / REPLICA_DIRECTORY_NAME
@@ -73,7 +78,14 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
         self._membership = EtcdMembership(
-            config, environment, self._etcd, self._peers, self._machine, self._link_probe, self._advance_machine
+            config,
+            environment,
+            self._etcd,
+            self._peers,
+            self._machine,
+            self._link_probe,
+            self._polled,
+            self._advance_machine,
         )
         self._transactions = TransactionRouter(self._etcd, self._peers, self._machine)
         self._leadership: Leadership[EntryT, StateT] | None = None
@@ -81,10 +93,10 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._tasks_by_slot: dict[effects.Slot, asyncio.Task[Any]] = {}
         self._is_running = False
-        self._polled = Notifier()
         self._heartbeat_sequence = itertools.count()
         self._broadcast_state: object = None
-        self._idle_commit_index = 0
+        self._idle_commit_index = self._announced_commit_index = 0
+        self._idle_commit_times = deque([-math.inf], maxlen=BUSY_COMMITS_PER_S)
         self._state_event: ReplicaStateChanged | None = None
 
     @abstractmethod
@@ -324,14 +336,17 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _broadcast_changes(self) -> None:
         """Send the report at once, unless only its log positions and echoes have changed. Those go out in replies.
 
-        No further entry tells the followers of a commit that leaves the leader idle, so that one is sent too.
+        Unless commits are frequent, no entry soon tells the followers of the last one, so that is sent too.
         """
         own = self._machine.view.own
-        if own.is_leader and own.local.committed == own.local.last:
-            self._idle_commit_index = own.local.committed.index
+        if own.is_leader and own.local.committed == own.local.last and own.local.last.index != self._idle_commit_index:
+            self._idle_commit_index, times = own.local.last.index, self._idle_commit_times
+            if (now := get_monotonic_time()) > times[0] + 1:
+                self._announced_commit_index = self._idle_commit_index
+            times.append(now)
         local = own.local.is_writable, own.local.has_space, own.local.is_etcd_running, own.local.etcd_member_id
         role = replace(own, local=LocalState(), echoes=(), head=LogPosition(), head_ballot=Ballot())
-        state = role, local, self._idle_commit_index
+        state = role, local, self._announced_commit_index
         if state != self._broadcast_state:
             self._broadcast_state = state
             self._peers.broadcast_heartbeat()

@@ -36,7 +36,10 @@ class WriteTimer:
 
     def __init__(self, disk: Disk) -> None:
         self.disk = dataclasses.replace(
-            disk, write_durably=self._wrap(disk.write_durably), append_durably=self._wrap(disk.append_durably)
+            disk,
+            write_durably=self._wrap(disk.write_durably),
+            rewrite_durably=self._wrap(disk.rewrite_durably),
+            append_durably=self._wrap(disk.append_durably),
         )
         self._durations_s: deque[float] = deque(maxlen=WRITE_SAMPLE_COUNT)
         self._start_times: list[float] = []

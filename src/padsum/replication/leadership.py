@@ -17,7 +17,7 @@ from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.records import EntryT, StateT
 from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager
 from padsum.replication.store import ReplicaStore
-from padsum.tasks import Notifier
+from padsum.tasks import ConditionNotifier
 
 Result = TypeVar("Result")
 
@@ -36,7 +36,7 @@ class Leadership(Generic[EntryT, StateT]):
         self.term = role.term
         self._machine, self._role, self._store, self._poll = machine, role, store, poll
         self._stager = stager
-        self._staging_changed = Notifier()
+        self._staging_changed = ConditionNotifier()
         self._lost = asyncio.Event()
         self._loss_reason = ""
         self._commits: deque[tuple[StateT, EntryT, asyncio.Future[EntryT]]] = deque()

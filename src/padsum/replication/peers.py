@@ -114,7 +114,7 @@ class _PromptSource:
 
 
 class PeerSet:
-    """Calls `on_change` after each heartbeat, failure and tick."""
+    """Calls `on_change` after each failure and tick, and after a heartbeat with news for the machine."""
 
     def __init__(
         self,
@@ -128,6 +128,7 @@ class PeerSet:
         self.stall_s = 0.0
         self.failure_timeout_s = MIN_FAILURE_TIMEOUT_S
         self._environment, self._blob_sizes, self._on_change = environment, blob_sizes, on_change
+        self.ticked = Notifier()
         self._broadcast_count = 0
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
@@ -215,6 +216,7 @@ class PeerSet:
         if heartbeat.report.replica_id != peer_id:
             raise ReplicationError(f"coordinator-{peer_id} sent replica_id={heartbeat.report.replica_id}")
         peer, previous = self.by_id[peer_id], self.heartbeats.get(peer_id, heartbeat)
+        is_repeated = _get_news(previous) == _get_news(heartbeat) and peer in self.get_live_peers()
         if has_restarted := previous.status.incarnation != heartbeat.status.incarnation:
             # After a power loss the old connection is half open, and a quick restart never looks like a failure.
             peer.abort_transfers()
@@ -226,7 +228,8 @@ class PeerSet:
             self.heartbeats[peer_id] = heartbeat
         peer.heard_at, peer.refusal_count, peer.last_error = self._get_listening_time(), 0, None
         peer.is_suspected = False
-        self._on_change()
+        if not is_repeated:
+            self._on_change()
 
     def broadcast_heartbeat(self) -> None:
         self._broadcast_count += 1
@@ -257,6 +260,7 @@ class PeerSet:
                 peer.failed_at, peer.unanswered_count = now, 0
                 peer.abort_transfers()
         self._on_change()
+        self.ticked.notify()
 
     async def run(self, build_heartbeat: Callable[[], Heartbeat]) -> None:
         try:
@@ -318,6 +322,12 @@ class PeerSet:
                 await asyncio.sleep(MIN_FAILURE_TIMEOUT_S)
             if broadcast_count == self._broadcast_count:
                 await self._broadcast.wait(self._environment.report_interval_s)
+
+
+def _get_news(heartbeat: Heartbeat) -> object:
+    """Return the parts whose change must not wait for the next tick."""
+    status = heartbeat.status
+    return heartbeat.report, status.saved_commit_index, status.health.probe_number, status.health.measured_number
 
 
 def _get_recent_maximum(samples: deque[tuple[float, float]], now: float) -> float:

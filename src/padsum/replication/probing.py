@@ -19,7 +19,7 @@ from padsum.replication.environment import Environment
 from padsum.replication.health import SLOWDOWN_FACTOR
 from padsum.replication.messages import ExchangeFiller
 from padsum.replication.peers import TRANSFER_IDLE_TIMEOUT_S, PeerSet
-from padsum.tasks import Notifier
+from padsum.tasks import ConditionNotifier, Notifier
 from padsum.transport.rpc import RpcClient
 
 PROBE_DURATION_S = 0.75
@@ -128,7 +128,7 @@ class LinkProbe:
         # (time, sent bytes), about once a second.
         self._send_history = deque([(get_monotonic_time(), 0)], maxlen=SEND_HISTORY_S)
         self._measured_at = 0.0
-        self._changed, self._replied = Notifier(), Notifier()
+        self._changed, self._replied = ConditionNotifier(), Notifier()
 
     @property
     def is_suspected(self) -> bool:

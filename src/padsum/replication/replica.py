@@ -135,6 +135,7 @@ class Replica(Driver[EntryT, StateT]):
         A disk that has not, and that alone remains, would take the last entry for an unconfirmed one.
         """
         index, generation = self.state.index, self._machine.view.own.generation
+        self._peers.broadcast_heartbeat()
 
         def is_saved() -> bool:
             heartbeats = [self._peers.heartbeats[peer.replica_id] for peer in self._peers.get_live_peers()]
@@ -274,7 +275,7 @@ class Replica(Driver[EntryT, StateT]):
     async def _watch_health(self) -> None:
         trigger, tick_s = ProbeTrigger(), self._environment.tick_s
         while True:
-            await asyncio.sleep(tick_s)
+            await self._peers.ticked.wait()
             machine = self._machine
             self._update_faults(tick_s)
             leader = machine.find_leader(machine.view.reports) or machine.view.own

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.replication.errors import DiskReadError, DiskWriteError, ReplicationError, StoreReadError
 from padsum.replication.messages import FetchSegment
@@ -14,6 +16,7 @@ from padsum.replication.store import AnyStore
 from padsum.storage import remove_temporary_files
 
 TICK_S = 0.25
+CLEANING_INTERVAL_S = 1.0
 MIN_PASS_INTERVAL_S = 10.0
 # A pass reads at the peak rate, and is followed by a pause that brings its average down.
 PEAK_BYTES_PER_S = 50e6
@@ -143,13 +146,14 @@ async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval
 
 
 async def _watch_space(store: AnyStore, is_caught_up: Callable[[], bool], interval_s: float) -> None:
-    cleaned_index = 0
+    cleaned_index, cleaned_at = 0, -math.inf
     while True:
         await store.probe_disk()
-        if (index := store.state.index) != cleaned_index and is_caught_up():
+        is_due = get_monotonic_time() >= cleaned_at + CLEANING_INTERVAL_S
+        if (index := store.state.index) != cleaned_index and is_due and is_caught_up():
             with contextlib.suppress(ReplicationError):
                 await store.delete_transient_blobs()
-                cleaned_index = index
+                cleaned_index, cleaned_at = index, get_monotonic_time()
         await asyncio.sleep(interval_s)
 
 

@@ -7,7 +7,6 @@ import hashlib
 import logging
 import math
 import operator
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -19,7 +18,7 @@ import msgspec
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
 from padsum.legacy.log_state import UNNAMED_JOB_ID
-from padsum.replication.blobs import STAGING_LIFETIME_S, BlobFiles, StagedBlob, has_digest
+from padsum.replication.blobs import STAGING_LIFETIME_S, BlobFiles, RecentSizes, StagedBlob, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
@@ -31,15 +30,21 @@ from padsum.replication.segments import (
     has_intact_frame,
     read_frames,
 )
-from padsum.storage import FileReadError, list_directory, path_exists, read_if_exists, remove_temporary_files
+from padsum.storage import (
+    FileReadError,
+    FileWriter,
+    list_directory,
+    path_exists,
+    read_if_exists,
+    remove_temporary_files,
+)
 from padsum.system_errors import describe_error
-from padsum.tasks import Notifier
+from padsum.tasks import ConditionNotifier
 
 REPLICA_DIRECTORY_NAME = "replica"
 COMMIT_FILE_NAME = "commit"
 REPLACED_DIRECTORY_NAME = "replaced"
 READ_BATCH_COUNT = 128
-RECENT_BLOB_COUNT = 512
 MAX_FOREIGN_MARKER_COUNT = 8
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
@@ -100,7 +105,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.segments = SegmentFiles(directory / "log", log_format, disk)
         self.blobs = BlobFiles(directory, log_format.is_transient, disk)
         self.lock = asyncio.Lock()
-        self.changed = Notifier()
+        self.changed = ConditionNotifier()
         self.snapshots = [LogSnapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
         self._saved_commit = LogPosition()
@@ -128,7 +133,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.unreadable_files: dict[Path, str] = {}
         # By index, the hashes at which the scrubber has found that damaged segments must end.
         self.segment_end_hashes: dict[int, bytes] = {}
-        self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
+        self.recent_blob_sizes = RecentSizes()
         self._observer = observer
         self._staged_blobs: dict[bytes, StagedBlob] = {}
         # Held while the files in the staging directory change. It leaves the other threads to the log.
@@ -348,7 +353,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         """Store a committed position, by default the last one. One caller at a time; it needs no `lock`."""
         position = position or self.snapshots[0].position
         markers = [CommitMarker(FORMAT_VERSION, item) for item in (position, *self._foreign_commits)]
-        await self._write_file(self.directory / COMMIT_FILE_NAME, b"".join(map(encode_frame, markers)))
+        data = b"".join(map(encode_frame, markers))
+        await self._write_file(self.directory / COMMIT_FILE_NAME, data, self._disk.rewrite_durably)
         self._saved_commit = position
 
     async def append_records(
@@ -406,7 +412,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         async with self._staging_lock:
             self.require_space(draft.index)
             self._has_staged_files = True
-            self.recent_blob_sizes.extend(map(len, blobs))
+            self.recent_blob_sizes.append(max(map(len, blobs), default=0))
             await self._run_blob_write(write_verified, sum(map(len, blobs)))
             now = get_monotonic_time()
             self._staged_blobs |= {key: StagedBlob(paths[key], len(data), now) for key, data in contents.items()}
@@ -672,10 +678,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if self._observer is not None:
             self._observer.record(BlobWritten(digest))
 
-    async def _write_file(self, path: Path, data: bytes) -> None:
+    async def _write_file(self, path: Path, data: bytes, write: FileWriter | None = None) -> None:
         def write_file() -> None:
             self._disk.create_directory(path.parent)
-            self._disk.write_durably(path, data)
+            (write or self._disk.write_durably)(path, data)
 
         await self.run_write(write_file)
 

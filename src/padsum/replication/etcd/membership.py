@@ -17,7 +17,7 @@ from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import AddEtcdLearner, Degradation, Generation, PromoteEtcdLearner
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
-from padsum.tasks import Notifier
+from padsum.tasks import ConditionNotifier, Notifier
 
 RETRY_INTERVAL_S = 0.25
 # etcd admits one learner at a time. One that has not been promoted after this long yields to the next.
@@ -42,11 +42,12 @@ class EtcdMembership:
         peers: PeerSet,
         machine: ReplicaMachine,
         link_probe: LinkProbe,
+        polled: ConditionNotifier,
         on_change: Callable[[], None],
     ) -> None:
         self._config, self._environment = config, environment
         self._etcd, self._peers, self._machine = etcd, peers, machine
-        self._link_probe, self._on_change = link_probe, on_change
+        self._link_probe, self._polled, self._on_change = link_probe, polled, on_change
         self._leader_id: str | None = None
         self._leader_changed_at = 0.0
         self._urls = {peer.coordinator_id: f"https://{peer.etcd_peer_address}" for peer in config.peers}
@@ -66,7 +67,7 @@ class EtcdMembership:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._etcd.watch_member(self._is_election_likely, self._observe_status))
+            tasks.create_task(self._etcd.watch_member(self._wait_for_urgency, self._observe_status))
             tasks.create_task(self._move_leadership())
             tasks.create_task(self._end_slow_leader())
             while True:
@@ -94,6 +95,12 @@ class EtcdMembership:
         return {
             request.name if item.peer_url == url else item.name or item.member_id: item.peer_url for item in members
         }
+
+    async def _wait_for_urgency(self, timeout_s: float) -> None:
+        etcd = self._etcd
+        await self._polled.wait_until(
+            lambda: etcd.is_running and (etcd.status is None or self._is_election_likely()), timeout_s
+        )
 
     def _is_election_likely(self) -> bool:
         own = self._machine.view.own
@@ -126,7 +133,10 @@ class EtcdMembership:
     async def _move_leadership(self) -> None:
         etcd = self._etcd
         while True:
-            await asyncio.sleep(self._environment.tick_s)
+            await self._polled.wait_until(
+                lambda: etcd.status and etcd.status.is_leader and self._select_leader_id() in self._peers.by_id
+            )
+            await self._peers.ticked.wait()
             is_settled = get_monotonic_time() >= self._leader_changed_at + LEADERSHIP_TRANSFER_INTERVAL_S
             if not (etcd.status and etcd.status.is_leader and is_settled) or (key := self._select_leader_id()) is None:
                 continue
@@ -146,7 +156,8 @@ class EtcdMembership:
         etcd abandons a transfer unless the target acknowledges its last entry within the election timeout.
         """
         while True:
-            await asyncio.sleep(self._environment.tick_s)
+            await self._polled.wait_until(lambda: self._link_probe.is_slow)
+            await self._peers.ticked.wait()
             view, status = self._machine.view, self._etcd.status
             if self._link_probe.is_slow and view.own.successor_id is not None and status and status.is_leader:
                 others = [
@@ -173,7 +184,8 @@ class EtcdMembership:
                     if failure_count >= QUORUM_FAILURE_COUNT:
                         self._machine.resign("its etcd cluster has lost its quorum")
                 elif etcd.voter_id is not None:
-                    delay_s = RETRY_INTERVAL_S
+                    delay_s, interval_s = RETRY_INTERVAL_S, 0.0
+                    await self._polled.wait_until(lambda: etcd.voter_id is None or self._machine.view.own.is_leader)
                 elif leader is not None and own.local.is_writable:
                     await self._join_cluster(generation.number, leader.report.replica_id)
             except (PadsumError, OSError) as error:

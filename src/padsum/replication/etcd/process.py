@@ -9,7 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
@@ -157,12 +157,16 @@ class EtcdProcess:
             self._process = self._client = None
             await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
-    async def watch_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
+    async def watch_member(
+        self, wait_for_urgency: Callable[[float], Awaitable[None]], on_status: Callable[[], None]
+    ) -> None:
         """Keep `status` and `is_running` current, and end a member that hangs or predates a revocation."""
         with contextlib.closing(self._relay) if self._relay else contextlib.nullcontext():
-            await self._poll_member(is_urgent, on_status)
+            await self._poll_member(wait_for_urgency, on_status)
 
-    async def _poll_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
+    async def _poll_member(
+        self, wait_for_urgency: Callable[[float], Awaitable[None]], on_status: Callable[[], None]
+    ) -> None:
         while True:
             if self._relay is not None:
                 # The next member's start reports a lasting failure.
@@ -186,11 +190,10 @@ class EtcdProcess:
                     # etcd checks its revocation list only for new incoming connections.
                     logger.warning("replacing the etcd member, which may be connected to a revoked coordinator")
                     self.kill()
-            for _ in range(round(STATUS_INTERVAL_S / URGENT_STATUS_INTERVAL_S)):
-                await asyncio.sleep(URGENT_STATUS_INTERVAL_S)
-                self._unanswered_s += URGENT_STATUS_INTERVAL_S
-                if self.is_running and (self.status is None or is_urgent()):
-                    break
+            started_at = get_monotonic_time()
+            await asyncio.sleep(URGENT_STATUS_INTERVAL_S)
+            await wait_for_urgency(STATUS_INTERVAL_S - URGENT_STATUS_INTERVAL_S)
+            self._unanswered_s += min(get_monotonic_time() - started_at, STATUS_INTERVAL_S)
 
     async def _request_status(self) -> EtcdStatus | None:
         async def request_status() -> EtcdStatus | None:
