@@ -27,9 +27,9 @@ async def skip_verification(verify_blobs, store, entry):
     return True
 
 
-async def skip_archive(write_file, store, path, data):
+async def skip_archive(write_file, store, path, *arguments):
     if "/replaced/" not in str(path):
-        await write_file(store, path, data)
+        await write_file(store, path, *arguments)
 
 
 BUGS = {

@@ -16,7 +16,7 @@ def build_lineage(
         last_rank=_get_rank(head_state),
         recovery=get_recovery(head_state),
         # Hospitals accept only rising versions, so the log that they have followed last has the highest saved round.
-        saved_id=max((job.saved_round_id for job in head_state.jobs.values()), default=0),
+        saved_id=head_state.saved_round_id,
         missing=missing,
     )
 
