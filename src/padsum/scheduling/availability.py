@@ -1,5 +1,6 @@
 """The one table of each hospital's availability (journal/decisions/quorum-scheduler.md)."""
 
+import math
 from collections import deque
 from collections.abc import Collection
 from enum import IntEnum
@@ -11,6 +12,8 @@ from padsum.scheduling.network import Floats, Indexes, Mask
 
 # Every measured duration is summarized from this many recent samples, or averaged with the reciprocal as its weight.
 SAMPLE_COUNT = 10
+# If more of the cohort fails at once, that has a common cause, and says no more about the next failures.
+MAX_BURST_FRACTION = 0.05
 
 
 class HospitalState(IntEnum):
@@ -68,8 +71,8 @@ class AvailabilityTable:
         self.change_count = 0
         # From a failure until READY, for all hospitals together.
         self.outages_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        # When a hospital last returned that had missed an opening. A dropout that only reconnects does not count.
-        self.returned_at = self._opened_at = -np.inf
+        # How often a member of the cohort has failed while it was training or ready.
+        self.failure_count = 0
 
     def set_members(self, member_ids: Collection[int], now: float, cohort_ids: Collection[int] | None = None) -> None:
         """Call this at the start, and after a change of the roster or job. All members are then expected soon.
@@ -102,12 +105,12 @@ class AvailabilityTable:
             # The first connection to this leader ends no outage.
             outages_s = (now - failed_at)[np.isfinite(failed_at) & np.isfinite(rows["invited_at"][ids])]
             self.outages_s.extend(outages_s.tolist())
-            if len(outages_s) and now - outages_s.max() < self._opened_at:
-                self.returned_at = now
             ids_with_sample = ids[np.isnan(failed_at) & np.isfinite(rows["claimed_at"][ids])]
             _add_samples(rows["turnarounds_s"], ids_with_sample, now - rows["claimed_at"][ids_with_sample])
             rows["failed_at"][ids] = rows["claimed_at"][ids] = np.nan
         elif state is HospitalState.ABSENT:
+            failure_count = int(np.count_nonzero(previous_states >= HospitalState.TRAINING))
+            self.failure_count += min(failure_count, math.ceil(MAX_BURST_FRACTION * len(self.cohort_ids)))
             rows["failed_at"][ids] = failed_at = np.fmin(failed_at, now)
             rows["expected_at"][ids] = failed_at + median(self.outages_s or [np.inf])
         else:
@@ -118,7 +121,6 @@ class AvailabilityTable:
         rows, ids = self.rows, to_indexes(contributor_ids)
         rows["state"][ids], rows["claimed_at"][ids], rows["invited_at"][ids] = HospitalState.TRAINING, now, now
         rows["expected_at"][ids] = now + self.get_turnarounds()[ids]
-        self._opened_at = now
 
     def record_end(self, contributor_ids: Collection[int], has_trained_ahead: bool, now: float) -> None:
         """A hospital may start to train only when its round has ended, so it is not late before."""

@@ -3,6 +3,7 @@
 A round opens once its *quorum* is ready, which is a share of the roster. Below the quorum it waits for hospitals that
 are connected and training, and until a deadline also for those that have just failed: every round adds failures, so
 rounds that never wait become ever smaller. Above the quorum it waits only if the updates gained are worth the time.
+A hospital that returns counts only net of those that will fail meanwhile (journal/decisions/waiting-under-churn.md).
 """
 
 import math
@@ -12,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
+from padsum.scheduling.failures import WINDOW_ROUND_COUNT
 from padsum.scheduling.network import Mask
 from padsum.scheduling.planner import MIN_PERIOD_S
 from padsum.scheduling.settings import MAX_RETRY_S, MAX_ROUND_TIMEOUT_S, RoundSettings
@@ -24,6 +26,9 @@ UP_FRACTION = 0.8
 SIZE_EXPONENT = 2.0
 # Whatever has taken this multiple of its measured duration is overdue.
 OVERDUE_FACTOR = 2.0
+# A paced round has time to spare. It awaits this share of the connected members for up to half of its interval, which
+# leaves a list of 90% after its usual dropouts.
+PACED_READY_FRACTION = 0.95
 
 States = NDArray[np.uint8]
 
@@ -38,6 +43,35 @@ class Delay:
     required_count: int
 
 
+class ChurnMeter:
+    """Measures the failures between rounds. Waiting outlasts those that rounds cause, but not these."""
+
+    def __init__(self, table: AvailabilityTable) -> None:
+        self._table = table
+        # Decayed sums over the earlier samples.
+        self._failure_count = self._duration_s = 0.0
+        # The start of the current sample, and the table's `failure_count` then.
+        self._sample: tuple[float, int] | None = None
+
+    def start_sample(self, now: float) -> None:
+        self._sample = now, self._table.failure_count
+
+    def end_sample(self, now: float) -> None:
+        """Call this at each opening."""
+        decay = 1 - 1 / WINDOW_ROUND_COUNT
+        self._failure_count, self._duration_s = (decay * total for total in self._get_totals(now))
+        self._sample = None
+
+    def get_rate(self, now: float) -> float:
+        """Return the failures per second. The rate fades while no round waits, until one measures it again."""
+        failure_count, duration_s = self._get_totals(now)
+        return failure_count / (duration_s + MAX_RETRY_S)
+
+    def _get_totals(self, now: float) -> tuple[float, float]:
+        started_at, start_count = self._sample or (now, self._table.failure_count)
+        return self._failure_count + self._table.failure_count - start_count, self._duration_s + now - started_at
+
+
 class ReadinessPolicy:
     def __init__(self, table: AvailabilityTable, settings: RoundSettings) -> None:
         # The moving average of the time between two openings. Before the first, hospitals get that long to connect.
@@ -45,6 +79,10 @@ class ReadinessPolicy:
         # The share of the roster that must be ready. It rises while the lists are shorter than LISTED_FRACTION.
         self.ready_fraction = UP_FRACTION
         self.required_count = 0
+        self.churn = ChurnMeter(table)
+        # The part of `cycle_s`, and that of the current cycle, in which rounds waited only for failed hospitals.
+        self._mean_failure_wait_s = self._failure_wait_s = 0.0
+        self._awaits_failed_since = math.inf
         self._table = table
         self.settings = settings
         self._opened_at = -math.inf
@@ -53,8 +91,9 @@ class ReadinessPolicy:
 
     @property
     def grace_s(self) -> float:
-        """How long a round that could open waits for failed hospitals."""
-        return max(OVERDUE_FACTOR * (self.cycle_s - self.settings.interval_s), self.settings.straggler_timeout_s)
+        """How long a round that could open waits for failed hospitals. Such waits do not lengthen the next one."""
+        busy_s = self.cycle_s - self.settings.interval_s - self._mean_failure_wait_s
+        return max(OVERDUE_FACTOR * busy_s, self.settings.straggler_timeout_s)
 
     def get_deadline(self, requires_full_participation: bool) -> float:
         """Return when the wait for failed hospitals ends or, with `requires_full_participation`, that for all."""
@@ -66,20 +105,20 @@ class ReadinessPolicy:
 
     def restart_deadline(self) -> None:
         """Call this while no round is possible. The hospitals that are ready first then await the others."""
-        self._possible_since = math.inf
+        self._possible_since = self._awaits_failed_since = math.inf
 
     def record_open(self, min_cycle_s: float, now: float) -> None:
         """`min_cycle_s` is what the key and a round's own duration allow."""
         if math.isfinite(self._opened_at):
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
-            if self._table.returned_at < self._opened_at and now >= self.get_deadline(
-                requires_full_participation=False
-            ):
-                # A wait that brought nobody back must not lengthen the next one.
-                cycle_s = min(cycle_s, max(now - self._opened_at - self.grace_s, min_cycle_s))
+            self._add_failure_wait(now)
+            wait_s = max(cycle_s - max(now - self._opened_at - self._failure_wait_s, min_cycle_s), 0)
             self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
             self.cycle_s += (max(cycle_s, self.settings.interval_s) - self.cycle_s) / self.sample_count
+            self._mean_failure_wait_s += (wait_s - self._mean_failure_wait_s) / self.sample_count
+        self.churn.end_sample(now)
+        self._failure_wait_s, self._awaits_failed_since = 0.0, math.inf
         self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
 
     def record_collection(self, duration_s: float) -> None:
@@ -105,6 +144,7 @@ class ReadinessPolicy:
         period_s: float,
         is_key_limited: bool,
         requires_full_participation: bool,
+        due_at: float,
         now: float,
     ) -> Delay | None:
         """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum.
@@ -125,36 +165,71 @@ class ReadinessPolicy:
             overdue_at = np.full_like(overdue_at, self.get_deadline(requires_full_participation=True))
         awaited_until = np.where(is_connected, np.maximum(awaited_until, overdue_at), awaited_until)
         is_awaited = (is_absent | is_connected) & ~is_deferred & (now < awaited_until)
-        expected_count = ready_count + int(np.count_nonzero(is_awaited))
         roster_count = _count_roster(states) - int(np.count_nonzero(is_deferred))
-        quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
-        # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
-        quorum = max(quorum, safe_count) if now < deadline else quorum
-        self.required_count = expected_count if requires_full_participation else min(quorum, expected_count)
-        if ready_count < self.required_count:
-            ends_at = awaited_until[is_awaited]
-            return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)
+        has_failed, failure_rate = np.isfinite(rows["failed_at"]), self.churn.get_rate(now)
+        self._add_failure_wait(now)
 
         # A hospital that is late by some time is expected after as much again.
         delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
+        # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
+        min_count = safe_count if now < deadline else 0
+        expected_count = ready_count + int(np.count_nonzero(is_awaited))
+        self.required_count = expected_count
+        if not requires_full_participation:
+            self.required_count = self._compute_quorum(roster_count, expected_count, min_count)
+            returns_s = np.sort(np.where(np.isinf(delays_s), awaited_until - now, delays_s)[is_awaited & is_absent])
+            returned_counts = np.arange(len(returns_s)) + 1 - failure_rate * returns_s
+            connected_count = expected_count - len(returns_s)
+            if connected_count + round(returned_counts.max(initial=0)) < self.required_count:
+                is_awaited &= ~is_absent
+                self.required_count = min(max(math.ceil(UP_FRACTION * connected_count), min_count), connected_count)
+        if ready_count < self.required_count:
+            if not (is_awaited & ~has_failed).any():
+                self._awaits_failed_since = now
+            ends_at = awaited_until[is_awaited]
+            return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)
+        is_preparing = (states == HospitalState.TRAINING) | (is_connected & np.isinf(rows["invited_at"]))
+        if delay := self._await_paced_members(is_preparing & ~is_deferred, ready_count, due_at, now):
+            return delay
+
         # An outage is as predictable as the recent ones were alike.
         delays_s = np.maximum(delays_s, is_absent * OVERDUE_FACTOR * np.std(self._table.outages_s or [0.0]))
         candidate_ids = np.flatnonzero(delays_s <= max(deadline - now, MAX_RETRY_S))
         candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
         sorted_delays_s = np.append(0, delays_s[candidate_ids])
         # A round without a failed hospital lacks a holder too, and so needs more key per update.
-        is_training = np.append(False, np.isnan(rows["failed_at"][candidate_ids]))
+        is_training = np.append(False, ~has_failed[candidate_ids])
         free_s = max(self._opened_at + period_s - now, 0) * (is_key_limited | ~is_training)
         costs_s = np.maximum(sorted_delays_s - free_s, 0)
         # A hospital that is still training joins the next round instead, so one that is a cycle late gains nothing.
         next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s * is_key_limited, MIN_PERIOD_S)
         training_counts = np.cumsum(is_training)
         gains = np.arange(len(costs_s)) - training_counts * np.minimum(costs_s / next_round_s, 1)
+        gains = np.maximum(gains - failure_rate * sorted_delays_s, 0)
         values = (ready_count + gains) ** SIZE_EXPONENT / (self.cycle_s + costs_s)
         if not (gained_count := int(values.argmax())):
             return None
+        if not training_counts[gained_count]:
+            self._awaits_failed_since = now
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
+
+    def _compute_quorum(self, roster_count: int, expected_count: int, min_count: int) -> int:
+        quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
+        return min(max(quorum, min_count), expected_count)
+
+    def _await_paced_members(self, is_preparing: Mask, ready_count: int, due_at: float, now: float) -> Delay | None:
+        """Await neither a member that will be too late, nor one that has been late for a whole interval."""
+        if now >= (ends_at := due_at + self.settings.interval_s / 2):
+            return None
+        expected_at = self._table.rows["expected_at"]
+        is_awaited = is_preparing & (expected_at < ends_at) & (expected_at > now - self.settings.interval_s)
+        required_count = math.ceil(PACED_READY_FRACTION * (ready_count + np.count_nonzero(is_awaited)))
+        return Delay(is_awaited, ends_at, ends_at, required_count) if ready_count < required_count else None
+
+    def _add_failure_wait(self, now: float) -> None:
+        self._failure_wait_s += max(now - self._awaits_failed_since, 0)
+        self._awaits_failed_since = math.inf
 
     def select_deferred(
         self, states: States, safe_count: int, usual_upload_s: float, max_upload_s: float, now: float
