@@ -128,3 +128,28 @@ def test_statistic_round_waits_for_the_key_of_a_hospital_with_slow_links():
 
     scheduler = create_scheduler(stock_bytes=0)
     assert [plan_contributors(4, False), plan_contributors(5, True), plan_contributors(20, True)] == [39, 0, 40]
+
+
+@pytest.mark.parametrize("spacing_s", [0.22, 0.27])
+def test_rounds_do_not_wait_for_returns_while_others_fail_as_fast(spacing_s):
+    def is_down(now):
+        """The hospitals hang in turn, for 3 s each."""
+        elapsed_s = now - spacing_s * np.arange(40)
+        return (elapsed_s > 0) & (elapsed_s % (40 * spacing_s) < 3)
+
+    federation = Federation(is_down=is_down)
+    federation.run_until(40)
+
+    assert len(federation.get_sizes(10)) >= 45
+    assert federation.get_sizes(10).mean() >= 23
+    assert np.diff([opened_at for opened_at, _ in federation.rounds]).max() <= 3
+
+
+@pytest.mark.parametrize(("slow_training_s", "expected_sizes"), [(20.0, [40] * 4), (1e6, [40, 34, 34, 34])])
+def test_paced_round_awaits_late_members_for_half_of_its_interval_unless_they_hang(slow_training_s, expected_sizes):
+    federation = Federation([0.2] * 34 + [60 + slow_training_s] * 6, interval_s=60)
+    federation.run_until(1)
+    federation.training_s[:] = 0.2
+    federation.run_until(187)
+
+    assert federation.get_sizes().tolist() == expected_sizes

@@ -223,7 +223,7 @@ class ReadinessPolicy:
         if now >= (ends_at := due_at + self.settings.interval_s / 2):
             return None
         expected_at = self._table.rows["expected_at"]
-        is_awaited = is_preparing & (expected_at < ends_at) & (expected_at > now - self.settings.interval_s)
+        is_awaited = is_preparing & (expected_at < ends_at) & (expected_at >= due_at - self.settings.interval_s)
         required_count = math.ceil(PACED_READY_FRACTION * (ready_count + np.count_nonzero(is_awaited)))
         return Delay(is_awaited, ends_at, ends_at, required_count) if ready_count < required_count else None
 

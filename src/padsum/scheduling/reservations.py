@@ -13,9 +13,6 @@ import numpy as np
 from padsum.masking.layout import Layout
 from padsum.scheduling.network import Floats, Indexes, Network, list_pads
 
-# A round needs about this part of the pools of its last proposal. Skips and other holders may replace the rest.
-NEEDED_POOL_FRACTION = 0.8
-
 
 @dataclass(frozen=True, eq=False)
 class KeyDemand:
@@ -85,11 +82,9 @@ class KeyPools:
         return np.append(indexes, network.rates.size + groups), debit_bytes
 
     def predict_delay(self, demand: KeyDemand) -> float:
-        """Return when most links and most groups of `demand` have unreserved key for it."""
+        """Return when the reserved pools have key left for `demand`."""
         indexes, debit_bytes = self.list_debits(demand)
-        delays_s, is_link = self._compute_delays(indexes, debit_bytes), indexes < self._network.rates.size
-        parts = [np.sort(part) for part in (delays_s[is_link], delays_s[~is_link]) if len(part)]
-        return float(max((part[int(NEEDED_POOL_FRACTION * len(part))] for part in parts), default=0))
+        return float(self._compute_delays(indexes, debit_bytes).max(initial=0, where=self.reserved_bytes[indexes] > 0))
 
     def build_free_network(self) -> Network:
         """Return the network without the reserved key."""
