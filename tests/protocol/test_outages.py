@@ -2,7 +2,6 @@
 
 import pytest
 
-from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.errors import PadsumError
 from padsum.events import RoundOpenCommitted
 from padsum.masking.id_sets import pack_ids
@@ -13,6 +12,7 @@ from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Response, Upload
 from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, POLICY, Script
+from tests.support.statuses import describe_roster
 
 
 def slow_down_uploads(script, upload_s, is_sending=True):
@@ -76,7 +76,7 @@ def test_status_names_a_hospital_that_falls_ever_further_behind():
     script.is_delayed = lambda hospital_id, _: hospital_id == 0
     script.run_until(lambda: script.state.saved_round_count == 25)
 
-    lagging, *others = describe_hospitals(script.leader, script.now)
+    lagging, *others = describe_roster(script.leader, script.now)
     assert "receives versions more slowly" in lagging.problem
     assert not any(item.problem for item in others)
 

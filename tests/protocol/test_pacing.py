@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.events import MessageRefused
 from padsum.masking.policy import Policy
 from padsum.protocol.hospital.effects import Compute
 from padsum.protocol.log import JobChanged, LogRecovered, RoundSaved
 from tests.protocol.scripting import Script, TrainingModel
+from tests.support.statuses import describe_roster
 
 
 class SlowScript(Script):
@@ -73,7 +73,7 @@ def test_hospital_whose_policy_refuses_the_next_plan_is_left_out_and_named(polic
     script.hospitals[0]._identity = replace(script.hospitals[0]._identity, policy=policy)
     script.connect_hospital(0)
     script.run_for(2)
-    status = describe_hospitals(script.leader, script.now)[0]
+    status = describe_roster(script.leader, script.now)[0]
     assert status.is_available == (expected_problem is None)
     assert (expected_problem or "") in status.problem
     script.leader.is_scheduling_paused = False
@@ -103,7 +103,7 @@ def test_forced_recovery_makes_no_hospital_count_as_left_out():
     script.disconnect_hospital(0)
     script._append_entry(LogRecovered(100_000, is_forced=True))
     script.replace_leader()
-    assert {item.missed_round_count for item in describe_hospitals(script.leader, script.now)} == {0}
+    assert {item.missed_round_count for item in describe_roster(script.leader, script.now)} == {0}
     script.run_until(lambda: script.state.saved_round_count == 3)
     assert [script.state.job.count_missed_rounds(key) for key in (0, 1)] == [1, 0]
 

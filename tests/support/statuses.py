@@ -5,8 +5,14 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 from msgspec.structs import replace
 
+from padsum.coordinator.monitoring.findings import JobFindings, LeaderFindings
+from padsum.coordinator.monitoring.hospitals import describe_hospitals
+from padsum.coordinator.monitoring.jobs import build_report, choose_default_job
+from padsum.coordinator.monitoring.links import LinkSummary
+from padsum.coordinator.monitoring.verdict import judge_federation
 from padsum.coordinator.status import FederationStatus, HospitalStatus, Verdict
 from padsum.masking.policy import Policy
+from padsum.protocol.log import LogState
 from padsum.replication.messages import ReplicaStatus, ReplicationStatus
 from padsum.scheduling.network import Network
 
@@ -43,7 +49,19 @@ def create_status(states=(), etcd_versions=("3.5.30",) * 3, **changes):
         certificate_expires_at=datetime.now(UTC) + timedelta(days=365),
         hospitals=tuple(HospitalStatus(index, f"hospital-{index}", state, 1, "") for index, state in enumerate(states)),
     )
-    return replace(status, **changes)
+    status = replace(status, **changes)
+    return replace(status, jobs=status.jobs or (build_report(status, LogState(), None, 0.0),))
+
+
+def add_verdict(status, key_source_problems=(), links=None, **job_findings):
+    """Judge a status with one job."""
+    findings = LeaderFindings(key_source_problems, links or LinkSummary(), [JobFindings(status, **job_findings)])
+    verdict, waits = judge_federation(status, findings)
+    return replace(status, health=verdict, **waits.get(status.job_id, {}))
+
+
+def describe_roster(leader, now):
+    return describe_hospitals(leader, choose_default_job(leader.state), leader.sessions.member_ids, now)
 
 
 def create_network(hospital_ids, hub_count, dead_cells=()):

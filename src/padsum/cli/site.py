@@ -26,7 +26,7 @@ TrainerArgument = Annotated[str, typer.Argument(metavar="TRAINER", help='A job\'
 app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, list what was sent, and adapt a model.")
 
 
-def read_site_text(bundle_directory: Path, as_json: bool) -> str:
+def read_site_text(bundle_directory: Path, as_json: bool, job_reference: str | None = None) -> str:
     """Return the output of `padsum status` for a hospital's bundle."""
     import msgspec
 
@@ -34,7 +34,7 @@ def read_site_text(bundle_directory: Path, as_json: bool) -> str:
     from padsum.hospital.status_text import format_site_status
     from padsum.operations.site import read_site_status
 
-    status = read_site_status(load_hospital_config(bundle_directory))
+    status = read_site_status(load_hospital_config(bundle_directory), job_reference)
     return msgspec.json.encode(status).decode() if as_json else format_site_status(status)
 
 

@@ -189,12 +189,12 @@ class OperatorService:
 
         await serve_requests(connection, OperatorRequest, handle_authorized)
 
-    async def get_status(self, include_links: bool) -> FederationStatus:
+    async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
         with contextlib.suppress(ReplicationError):
             await self.status_builder.recent_rounds.read_new_entries()
         # A deposed leader must not present its outdated figures as the leader's.
         term = self._get_term() if await self._replica.confirm_leadership() else None
-        return self.status_builder.build_status(term, include_links)
+        return self.status_builder.build_status(term, include_links, job_id)
 
     async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
         if isinstance(request, requests.LeaderRequest):
@@ -202,8 +202,8 @@ class OperatorService:
             term = await self._confirm_term(allows_unverified_log=isinstance(request, requests.ChangeRoster))
             return await self._handle_leader_request(term, request, is_awaited)
         match request:
-            case requests.GetStatus(include_links):
-                return await self.get_status(include_links)
+            case requests.GetStatus(include_links, job_id):
+                return await self.get_status(include_links, job_id)
             case requests.GetPeerExpiryTimes():
                 return get_peer_expiry_times()
             case requests.GetLogSummary():

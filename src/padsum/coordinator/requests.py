@@ -51,6 +51,7 @@ class GetStatus(BaseRequest, frozen=True):
     """Any coordinator replies with a FederationStatus; the leader's is complete."""
 
     include_links: bool = False
+    job_id: str | None = None
 
 
 class GetRounds(BaseRequest, frozen=True):

@@ -21,7 +21,10 @@ SITE_STATES = get_args(Abstention)
 
 
 class Problem(msgspec.Struct, frozen=True):
-    """docs/monitoring.md lists the causes. `subject` is the coordinator or key source, if there is only one."""
+    """docs/monitoring.md lists the causes. `subject` is the coordinator or key source, if there is only one.
+
+    `job_numbers` is empty unless the problem concerns only some of the active jobs.
+    """
 
     severity: Severity
     cause: str
@@ -29,6 +32,7 @@ class Problem(msgspec.Struct, frozen=True):
     detail: str = ""
     subject: str = ""
     hospital_ids: tuple[int, ...] = ()
+    job_numbers: tuple[int, ...] = ()
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -52,7 +56,7 @@ class HospitalStatus(msgspec.Struct, frozen=True):
     problem: str
     is_faulty: bool = False
     remaining_epsilon: float | None = None
-    # The saved rounds since `last_included_round_id`.
+    # A job's saved rounds since the last one that lists the hospital; of several jobs, the highest count.
     missed_round_count: int = 0
 
     @property
@@ -72,10 +76,52 @@ class ActiveRound(msgspec.Struct, frozen=True):
     phase: str
     contributor_count: int
     age_s: float
+    job_id: str = ""
+
+
+class Validation(msgspec.Struct, frozen=True):
+    mean_auc: float | None
+    standard_error: float
+    defined_label_count: int
+
+
+class JobReport(msgspec.Struct, frozen=True, kw_only=True):
+    """`hospital_ids` is None for the whole roster. Only a leader has the fields from `epsilon` on."""
+
+    job_id: str
+    number: int
+    name: str
+    state: str
+    hospital_ids: tuple[int, ...] | None
+    interval_s: float
+    weight: float
+    saved_round_count: int
+    waiting_cause: str
+    waiting_for: str
+    epsilon: float | None = None
+    round_count: int | None = None
+    remaining_round_count: int | None = None
+    rejected_sum_count: int | None = None
+    clipped_fraction: float | None = None
+    validation: Validation | None = None
+    is_late: bool = False
+    # Under this leader and schedule: the intervals that have had a saved round, and all that have ended or had one.
+    on_time_interval_count: int = 0
+    interval_count: int = 0
+    # Its part of the key that the running jobs' recent rounds have taken.
+    key_share: float = 0.0
+
+    @property
+    def is_unfinished(self) -> bool:
+        return self.state in ("queued", "running", "paused")
 
 
 class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """Only a reply with `is_leader` has the fields from `job` on."""
+    """Only a reply with `is_leader` has the fields from `job` on.
+
+    The fields about a version, a job and its next round describe the job `job_id`. `jobs` has every unfinished job, and
+    the latest that have ended.
+    """
 
     federation_name: str
     health: Verdict
@@ -95,6 +141,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     waiting_cause: str
     waiting_for: str
     certificate_expires_at: datetime
+    job_id: str = ""
+    jobs: tuple[JobReport, ...] = ()
     round_interval_s: float = 0.0
     # The time since the last saved round or job change.
     version_age_s: float | None = None

@@ -7,6 +7,8 @@ from typing import Generic, TypeVar
 from padsum.clock import get_monotonic_time
 
 Value = TypeVar("Value")
+# Viewers of this many different jobs each keep their cached values.
+MAX_VIEWED_JOB_COUNT = 16
 
 
 class CachedValue(Generic[Value]):

@@ -25,8 +25,9 @@ class HistoryColumn(msgspec.Struct, frozen=True):
 
 
 class History(msgspec.Struct, frozen=True):
-    """The latest jobs with their states, and all rounds of the last one."""
+    """The latest jobs with their states, and all rounds of the job `job_id`."""
 
+    job_id: str | None
     jobs: list[tuple[JobInfo, str]]
     rounds_per_column: int
     hospital_ids: list[int]
@@ -36,8 +37,11 @@ class History(msgspec.Struct, frozen=True):
     unapplied_round_count: int
 
 
-async def build_history(archive: Archive) -> History:
-    jobs, timeline = await archive.job_index.get_timeline()
+async def build_history(archive: Archive, job_id: str | None = None) -> History:
+    """An unknown `job_id` selects the latest job."""
+    listed_jobs = await archive.job_index.list_jobs()
+    selected = max(reversed(listed_jobs), key=lambda job: job_id is not None and job.job_id == job_id, default=None)
+    jobs, timeline = await archive.job_index.get_timeline(selected.number if selected else None)
     hospital_ids = sorted(set[int]().union(*(bucket.inclusion_counts for bucket in timeline.buckets)))
     columns = []
     for bucket in timeline.buckets:
@@ -52,5 +56,11 @@ async def build_history(archive: Archive) -> History:
     ]
     unapplied_count = sum(job.saved_round_count - job.round_count for job in jobs)
     return History(
-        states, timeline.rounds_per_bucket, hospital_ids, columns, timeline.changed_round_id, unapplied_count
+        selected.job_id if selected else None,
+        states,
+        timeline.rounds_per_bucket,
+        hospital_ids,
+        columns,
+        timeline.changed_round_id,
+        unapplied_count,
     )

@@ -1,15 +1,39 @@
 """Prometheus metrics. docs/monitoring.md lists them."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from padsum.coordinator.status import FederationStatus, HealthLevel
+from padsum.coordinator.status import FederationStatus, HealthLevel, JobReport
 from padsum.replication.messages import FaultCause
+
+_JOB_GAUGES: list[tuple[str, str, Callable[[JobReport], float | None]]] = [
+    ("job_late", "1 while a paced job is behind its intervals.", lambda job: job.is_late),
+    ("job_key_share", "The job's part of the key that recent rounds have taken.", lambda job: job.key_share),
+    ("epsilon", "The job's patient-level epsilon so far.", lambda job: job.epsilon),
+    ("job_rounds_remaining", "Rounds until the job ends.", lambda job: job.remaining_round_count),
+    ("clipped_fraction", "Share of the values that were clipped.", lambda job: job.clipped_fraction),
+    ("rejected_sums", "Saved sums of this job that were not applied.", lambda job: job.rejected_sum_count),
+    (
+        "validation_labels",
+        "Labels with a defined AUC.",
+        lambda job: job.validation.defined_label_count if job.validation else None,
+    ),
+    (
+        "validation_auc",
+        "Mean AUC of the latest evaluation.",
+        lambda job: job.validation.mean_auc if job.validation else None,
+    ),
+    (
+        "validation_auc_error",
+        "Its standard error from noise.",
+        lambda job: job.validation.standard_error if job.validation and job.validation.mean_auc is not None else None,
+    ),
+]
 
 
 class _StatusCollector(Collector):
@@ -116,18 +140,21 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
 
 
 def _collect_job_metrics(status: FederationStatus) -> Iterator[Metric]:
-    if status.epsilon is not None:
-        yield _create_gauge("epsilon", "The job's patient-level epsilon so far.", status.epsilon)
-    if status.job is not None:
-        yield _create_gauge("job_rounds_remaining", "Rounds until the job ends.", status.job.remaining_round_count)
-        if status.job.clipped_fraction is not None:
-            yield _create_gauge(
-                "clipped_fraction", "Share of the values that were clipped.", status.job.clipped_fraction
-            )
-        rejected_count = status.job.rejected_sums.count if status.job.rejected_sums else 0
-        yield _create_gauge("rejected_sums", "Saved sums of this job that were not applied.", rejected_count)
-        for latest in status.job.evaluations[-1:]:
-            yield _create_gauge("validation_labels", "Labels with a defined AUC.", latest.defined_label_count)
-            if latest.mean_auc is not None:
-                yield _create_gauge("validation_auc", "Mean AUC of the latest evaluation.", latest.mean_auc)
-                yield _create_gauge("validation_auc_error", "Its standard error from noise.", latest.standard_error)
+    """Prometheus reserves the label `job` for its targets."""
+    jobs = [job for job in status.jobs if job.is_unfinished or job.job_id == status.job_id]
+    labels = ["job_number", "job_name"]
+    for name, description, get_value in _JOB_GAUGES:
+        family = GaugeMetricFamily(f"padsum_{name}", description, labels=labels)
+        for job in jobs:
+            if (value := get_value(job)) is not None:
+                family.add_metric([str(job.number), job.name], value)
+        if family.samples:
+            yield family
+    states = GaugeMetricFamily(
+        "padsum_job_state", "1 for the job's state and what it waits for.", labels=[*labels, "state", "cause"]
+    )
+    rounds = CounterMetricFamily("padsum_job_rounds_saved", "The job's saved rounds.", labels=labels)
+    for job in jobs:
+        states.add_metric([str(job.number), job.name, job.state, job.waiting_cause], 1)
+        rounds.add_metric([str(job.number), job.name], job.saved_round_count)
+    yield from (states, rounds)

@@ -3,7 +3,7 @@
 import hmac
 import ssl
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import lru_cache, partial
 from importlib import resources
 
 import msgspec
@@ -15,7 +15,7 @@ from padsum.config.nodes import CoordinatorConfig, OperatorConfig
 from padsum.coordinator.daemon import Coordinator
 from padsum.coordinator.operator import OperatorService
 from padsum.dashboard.addresses import DashboardDirectory, GetDashboardLocation, format_dashboard_url
-from padsum.dashboard.cache import CachedValue
+from padsum.dashboard.cache import MAX_VIEWED_JOB_COUNT, CachedValue
 from padsum.dashboard.history import HISTORY_LIFETIME_S, build_history
 from padsum.dashboard.metrics import render_metrics
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
@@ -53,7 +53,9 @@ def create_application(
     config: CoordinatorConfig, snapshots: SnapshotSource, directory: DashboardDirectory, operators: OperatorService
 ) -> web.Application:
     token = config.load_dashboard_token()
-    history = CachedValue(partial(build_history, operators.archive))
+    get_history = lru_cache(MAX_VIEWED_JOB_COUNT)(
+        lambda key: CachedValue(partial(build_history, operators.archive, key))
+    )
     # Reading the files now keeps the page in step with this process while a newer release is installed.
     static_files = {
         f"/{path.name.removesuffix('index.html')}": (path.read_bytes(), content_type)
@@ -79,13 +81,13 @@ def create_application(
         content, content_type = static_files[request.path]
         return web.Response(body=content, content_type=content_type, charset="utf-8")
 
-    async def send_snapshot(_: web.Request) -> web.Response:
-        locations, snapshot = directory.list_locations(), await snapshots.get_snapshot()
+    async def send_snapshot(request: web.Request) -> web.Response:
+        locations, snapshot = directory.list_locations(), await snapshots.get_snapshot(request.query.get("job"))
         own_fields = {"coordinator_id": config.coordinator_id, "dashboards": locations}
         return create_json_response(msgspec.structs.asdict(snapshot) | own_fields)
 
-    async def send_history(_: web.Request) -> web.Response:
-        return create_json_response(await history.get_value(HISTORY_LIFETIME_S))
+    async def send_history(request: web.Request) -> web.Response:
+        return create_json_response(await get_history(request.query.get("job")).get_value(HISTORY_LIFETIME_S))
 
     async def send_health(_: web.Request) -> web.Response:
         health = (await snapshots.get_snapshot()).status.health
@@ -96,7 +98,7 @@ def create_application(
         return web.Response(body=render_metrics(status), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     application = web.Application(middlewares=[check_token], client_max_size=MAX_REQUEST_BYTES)
-    handlers = {"/api/snapshot": send_snapshot, "/api/history": send_history}
+    handlers: dict[str, Handler] = {"/api/snapshot": send_snapshot, "/api/history": send_history}
     handlers |= {"/health": send_health, "/metrics": send_metrics}
     application.add_routes(web.get(path, handler) for path, handler in handlers.items())
     application.add_routes(web.get(path, send_file) for path in static_files)

@@ -2,13 +2,14 @@
 
 import contextlib
 from collections.abc import Mapping
+from functools import lru_cache, partial
 
 import msgspec
 
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.status import FederationStatus
-from padsum.dashboard.cache import CachedValue
+from padsum.dashboard.cache import MAX_VIEWED_JOB_COUNT, CachedValue
 from padsum.dashboard.link_grid import LinkGrid, build_link_grid
 from padsum.errors import PadsumError
 from padsum.learning.evaluation import Evaluation, format_auc
@@ -22,6 +23,8 @@ MAX_EVALUATION_COUNT = 200
 
 class GetSnapshot(msgspec.Struct, frozen=True, tag=True):
     """A follower's request to the leader."""
+
+    job_id: str | None = None
 
 
 class EvaluationPoint(msgspec.Struct, frozen=True):
@@ -50,21 +53,21 @@ class SnapshotSource:
         self._peers = peers
         self._replica = replica
         self._operators = operators
-        self._cache = CachedValue(self._build_snapshot)
+        self._get_cache = lru_cache(MAX_VIEWED_JOB_COUNT)(lambda key: CachedValue(partial(self._build_snapshot, key)))
         self._link_grid: tuple[object, LinkGrid] | None = None
 
-    async def get_snapshot(self) -> DashboardSnapshot:
+    async def get_snapshot(self, job_id: str | None = None) -> DashboardSnapshot:
         """Return the leader's snapshot, or this replica's own if no leader answers."""
         if (leader_id := self._replica.leader_id) is not None and leader_id in self._peers:
             with contextlib.suppress(PadsumError):
-                return await self._peers[leader_id].call(GetSnapshot(), DashboardSnapshot, LEADER_TIMEOUT_S)
-        return await self.get_local_snapshot(GetSnapshot())
+                return await self._peers[leader_id].call(GetSnapshot(job_id), DashboardSnapshot, LEADER_TIMEOUT_S)
+        return await self.get_local_snapshot(GetSnapshot(job_id))
 
-    async def get_local_snapshot(self, _: GetSnapshot) -> DashboardSnapshot:
-        return await self._cache.get_value(SNAPSHOT_LIFETIME_S)
+    async def get_local_snapshot(self, request: GetSnapshot) -> DashboardSnapshot:
+        return await self._get_cache(request.job_id).get_value(SNAPSHOT_LIFETIME_S)
 
-    async def _build_snapshot(self) -> DashboardSnapshot:
-        status = await self._operators.get_status(include_links=False)
+    async def _build_snapshot(self, job_id: str | None) -> DashboardSnapshot:
+        status = await self._operators.get_status(include_links=False, job_id=job_id)
         if (links := self._operators.status_builder.links) is None:
             return build_snapshot(status, None)
         if self._link_grid is None or self._link_grid[0] is not links:

@@ -154,10 +154,10 @@ class OperatorClient:
         for client in self.coordinators.values():
             client.close()
 
-    async def get_status(self, *, include_links: bool = False) -> FederationStatus:
+    async def get_status(self, *, include_links: bool = False, job_id: str | None = None) -> FederationStatus:
         """Return the leader's status, or else that of the most advanced coordinator that answers."""
         statuses = await self.call_all(
-            requests.GetStatus(include_links),
+            requests.GetStatus(include_links, job_id),
             FederationStatus,
             lambda status: status.is_leader and not status.replication.waiting_for,
         )

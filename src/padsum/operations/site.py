@@ -75,8 +75,13 @@ def read_daemon_status(config: HospitalConfig) -> tuple[DaemonStatus, DaemonStat
         return read_stored_status(config), "not responding"
 
 
-def read_site_status(config: HospitalConfig) -> SiteStatus:
-    return build_site_status(config, *read_daemon_status(config))
+def read_site_status(config: HospitalConfig, job_reference: str | None = None) -> SiteStatus:
+    """With `job_reference`, the status has only that job."""
+    status, daemon_state = read_daemon_status(config)
+    if job_reference is not None:
+        job = select_job(status.jobs, job_reference)
+        status = replace(status, job=job, jobs=(job,))
+    return build_site_status(config, status, daemon_state)
 
 
 def write_settings(transaction: Transaction, bundle_directory: Path, changes: dict[str, Any]) -> None:

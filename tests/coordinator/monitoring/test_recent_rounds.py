@@ -18,8 +18,8 @@ class MemoryLog:
         previous_hash = self.entries[-1].entry_hash if self.entries else b""
         self.entries.append(Entry(self.state.index, previous_hash, 1, 0, float(self.state.index), body))
 
-    def save_round(self, participant_ids):
-        self.append_entry(RoundSaved(self.state.index, tuple(participant_ids), 1, b"", b"", False))
+    def save_round(self, participant_ids, job_id=""):
+        self.append_entry(RoundSaved(self.state.index, tuple(participant_ids), 1, b"", b"", False, job_id=job_id))
 
     async def read_entries(self, first_index, count):
         self.read_count += count
@@ -35,14 +35,14 @@ async def test_only_repeated_absences_make_a_hospital_rarely_included():
         absent_ids |= {8} if 100 <= index < 125 or 400 <= index < 600 else set()
         log.save_round(sorted(set(HOSPITAL_IDS) - absent_ids))
         await recent.read_new_entries()
-        found_ids = recent.find_rarely_included(HOSPITAL_IDS).keys()
+        found_ids = recent.find_rarely_included("", HOSPITAL_IDS).keys()
         assert index < WINDOW_ROUND_COUNT or 7 in found_ids
         rare_ids |= found_ids
     assert rare_ids == {7}
     assert log.read_count == 1000
     log.read_count, restarted = 0, RecentRounds(log)
     await restarted.read_new_entries()
-    assert restarted.find_rarely_included(HOSPITAL_IDS) == recent.find_rarely_included(HOSPITAL_IDS)
+    assert restarted.find_rarely_included("", HOSPITAL_IDS) == recent.find_rarely_included("", HOSPITAL_IDS)
     assert log.read_count < 2 * WINDOW_ROUND_COUNT
 
 
@@ -58,7 +58,7 @@ async def test_pause_and_resume_do_not_change_the_model():
     ):
         log.append_entry(body)
         await recent.read_new_entries()
-        assert recent.model_wall_time == expected_time
+        assert recent.get_model_time("") == expected_time
 
 
 async def test_rejected_sums_do_not_change_the_model():
@@ -68,4 +68,15 @@ async def test_rejected_sums_do_not_change_the_model():
     for round_id, (job_round_count, expected_time) in enumerate(((0, 1), (1, 3), (1, 3), (2, 5)), 1):
         log.append_entry(RoundSaved(round_id, (0,), 1, b"", b"", False, job_round_count=job_round_count))
         await recent.read_new_entries()
-        assert recent.model_wall_time == expected_time
+        assert recent.get_model_time("") == expected_time
+
+
+async def test_rounds_of_another_cohort_are_no_absences():
+    log = MemoryLog()
+    for _ in range(WINDOW_ROUND_COUNT):
+        for job_id, cohort_size in (("a", 40), ("b", 30), ("b", 30)):
+            log.save_round(range(cohort_size), job_id)
+    recent = RecentRounds(log)
+    await recent.read_new_entries()
+    assert not recent.find_rarely_included("a", HOSPITAL_IDS)
+    assert (recent.get_model_time("a"), recent.get_model_time("b")) == (log.state.index - 2, log.state.index)

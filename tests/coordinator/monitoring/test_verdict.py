@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from padsum.coordinator.key_relay import KeySourceProblem
 from padsum.coordinator.monitoring.builder import select_shortage
+from padsum.coordinator.monitoring.findings import JobFindings, LeaderFindings
 from padsum.coordinator.monitoring.hospitals import interpolate_epsilon
 from padsum.coordinator.monitoring.links import LinkSummary, summarize_links
 from padsum.coordinator.monitoring.text import format_status
-from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
+from padsum.coordinator.monitoring.verdict import judge_federation
 from padsum.coordinator.status import SITE_STATES
 from padsum.dashboard.metrics import render_metrics
 from padsum.learning.job import JobSpec
@@ -25,13 +26,13 @@ from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.stock import StockTable
-from tests.support.statuses import create_network, create_status
+from tests.support.statuses import add_verdict, create_network, create_status
 
 SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0, is_endless=True)
 
 
 def list_causes(status, **findings):
-    health = add_verdict(status, LeaderFindings(**findings)).health
+    health = add_verdict(status, **findings).health
     return [health.level, *(problem.cause for problem in health.problems)]
 
 
@@ -41,7 +42,7 @@ def test_too_few_hospitals_are_critical_before_the_round_is_due(state):
     assert list_causes(create_status([state] * 8)) == ["degraded", f"hospital_{state}"]
     assert list_causes(create_status([state] * 9)) == ["critical", "hospitals", f"hospital_{state}"]
     assert list_causes(create_status([state] * 9, job_status="paused"))[0] == "degraded"
-    assert "is due" not in format_status(add_verdict(create_status([state] * 9), LeaderFindings()))
+    assert "is due" not in format_status(add_verdict(create_status([state] * 9)))
 
 
 @pytest.mark.parametrize("state", SITE_STATES)
@@ -61,7 +62,7 @@ def test_decision_of_a_site_is_a_notice_until_it_prevents_rounds(state):
 def test_degraded_coordinator_is_named_with_its_cause(changes, cause):
     replication = create_status().replication
     replicas = (replace(replication.replicas[0], **changes), *replication.replicas[1:])
-    status = add_verdict(create_status(replication=replace(replication, replicas=replicas)), LeaderFindings())
+    status = add_verdict(create_status(replication=replace(replication, replicas=replicas)))
 
     [problem] = status.health.problems
     assert (problem.cause, problem.subject) == (f"coordinator_{cause}", "coordinator-0")
@@ -72,7 +73,7 @@ def test_degraded_coordinator_is_named_with_its_cause(changes, cause):
 def test_hospitals_with_the_same_problem_share_a_line():
     hospitals = [replace(item, state="idle", problem="wrong labels") for item in create_status().hospitals[:3]]
     hospitals += [replace(create_status().hospitals[3], name="North", state="disconnected")]
-    status = add_verdict(create_status(hospitals=(*hospitals, *create_status().hospitals[4:])), LeaderFindings())
+    status = add_verdict(create_status(hospitals=(*hospitals, *create_status().hospitals[4:])))
     expected_summaries = ["hospitals 0, 1, 2: idle: wrong labels", "hospital 3 (North): disconnected"]
     assert [problem.summary for problem in status.health.problems] == expected_summaries
 
@@ -103,7 +104,7 @@ def test_only_a_link_without_a_pad_and_a_rate_is_dead():
 
 def test_excluded_hospital_is_listed_with_the_links_that_it_needs():
     links = LinkSummary(excluded_hospitals=(ExcludedHospital(4, 3, 2, (7, 8, 9)),))
-    text = format_status(add_verdict(create_status(), LeaderFindings(links=links)))
+    text = format_status(add_verdict(create_status(), links=links))
     assert "hospital 4 cannot take part" in text and "2 more of its links to hospitals 7, 8, 9" in text
 
 
@@ -127,7 +128,7 @@ def test_interpolated_epsilon_agrees_with_the_accounting():
 def test_expiring_certificates_of_members_are_one_problem():
     days_by_name = {"hospital-7": 3, "hospital-2": 20, "aggregator-0": 25, "coordinator-1": 40}
     expiry_times = {name: datetime.now(UTC) + timedelta(days=days) for name, days in days_by_name.items()}
-    status = add_verdict(create_status(member_expiry_times=expiry_times), LeaderFindings())
+    status = add_verdict(create_status(member_expiry_times=expiry_times))
     [problem] = status.health.problems
     assert (problem.severity, problem.cause, problem.hospital_ids) == ("warning", "certificate", (2, 7))
     assert problem.summary.startswith("hospital-7: the certificate expires in 3.0 days")
@@ -137,7 +138,7 @@ def test_expiring_certificates_of_members_are_one_problem():
 
 
 def test_rarely_included_hospital_is_named_unless_it_has_another_problem():
-    status = add_verdict(create_status(), LeaderFindings(rare_inclusions={3: (16, 40)}))
+    status = add_verdict(create_status(), rare_inclusions={3: (16, 40)})
     assert [problem.summary for problem in status.health.problems] == ["hospital 3 in 16 of the last 40 rounds"]
     assert list_causes(create_status(["paused"]), rare_inclusions={0: (16, 40)}) == ["healthy", "hospital_paused"]
 
@@ -174,11 +175,41 @@ def test_metric_counts_missed_rounds_and_not_round_ids():
         status,
         hospitals=tuple(replace(item, last_included_round_id=20, missed_round_count=3) for item in status.hospitals),
     )
-    lines = render_metrics(add_verdict(status, LeaderFindings())).decode().splitlines()
+    lines = render_metrics(add_verdict(status)).decode().splitlines()
     assert {line.split()[-1] for line in lines if line.startswith("padsum_hospital_rounds_since_included{")} == {"3.0"}
 
 
 def test_late_job_is_degraded_and_the_status_says_why():
     status = create_status(job=JobProgress(JobSpec(name="head"), "0" * 32, 1.0), round_interval_s=2)
-    text = format_status(add_verdict(status, LeaderFindings(lateness=Lateness(50, 25, 2, "waiting for key"))))
+    text = format_status(add_verdict(status, lateness=Lateness(50, 25, 2, "waiting for key")))
     assert all(part in text for part in ("DEGRADED", "'head' is late", "2 of the 25 rounds", "waiting for key"))
+
+
+def judge_jobs(*job_states, **last_findings):
+    """Return the verdict on jobs 1, 2 and so on, whose first hospitals have these states."""
+    jobs = [JobFindings(create_status(states, job_id=str(key)), key) for key, states in enumerate(job_states, 1)]
+    jobs[-1] = JobFindings(jobs[-1].status, jobs[-1].number, **last_findings)
+    return judge_federation(create_status(), LeaderFindings(jobs=jobs))
+
+
+def test_blocked_job_is_critical_only_if_no_other_can_save_a_round():
+    verdict, waits = judge_jobs([], ["refused"] * 9)
+    assert verdict.level == "degraded"
+    assert verdict.problems[0].summary.startswith("in job 2: only 11 of 20 hospitals can contribute")
+    assert [(key, item["waiting_cause"]) for key, item in waits.items()] == [("2", "hospitals")]
+    assert judge_jobs(["paused"] * 9, ["refused"] * 9)[0].level == "critical"
+
+
+def test_problem_that_all_jobs_share_is_listed_once():
+    verdict, _ = judge_jobs(["disconnected", "paused"], ["disconnected"], ["disconnected", "paused"])
+    assert [item.summary for item in verdict.problems] == [
+        "hospital 0: disconnected",
+        "in jobs 1, 3: hospital 1: paused",
+    ]
+
+
+def test_one_late_job_degrades_the_federation():
+    verdict, _ = judge_jobs([], [], lateness=Lateness(50, 25, 2, "waiting for key"), is_above_share=True)
+    [problem] = verdict.problems
+    assert (verdict.level, problem.cause, problem.job_numbers) == ("degraded", "job_late", (2,))
+    assert "raise its interval_s or its weight" in problem.detail

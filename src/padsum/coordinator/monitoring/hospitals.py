@@ -1,7 +1,10 @@
 """The state of each hospital, from the leader's sessions and penalties."""
 
 import math
+from collections import defaultdict
+from collections.abc import Iterable
 from functools import lru_cache
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +13,9 @@ from padsum.coordinator.monitoring.recent_rounds import MIN_JUDGED_ROUND_COUNT
 from padsum.coordinator.status import HospitalStatus
 from padsum.learning.job import MAX_EPSILON
 from padsum.learning.privacy.accounting import compute_cost_limit
+from padsum.protocol.leader.job import JobCoordinator
 from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import JobState
 from padsum.protocol.roster import Member
 from padsum.protocol.weights import can_afford_limit
 from padsum.scheduling.network import Floats
@@ -25,13 +30,35 @@ MIN_REPORTED_SILENCE_S = 3.0
 _RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0", 3: "padsum 0.3.0", 4: "padsum 0.4.0"}
 
 
-def describe_hospitals(leader: Leader, now: float) -> tuple[HospitalStatus, ...]:
-    live_ids = leader.job.get_live_ids(now)
-    members = leader.sessions.roster.hospitals
-    hospitals = (_describe_hospital(member, leader, member.member_id in live_ids, now) for member in members)
+def describe_hospitals(
+    leader: Leader, job_id: str | None, hospital_ids: Iterable[int], now: float
+) -> tuple[HospitalStatus, ...]:
+    """Return the states of these members of the job's cohort, or with None, of hospitals that only hold pads."""
+    job, members = leader.get_job(job_id), leader.sessions.roster.hospitals_by_id
+    job_state, live_ids = JobState() if job_id is None else leader.state.get_job(job_id), job.get_live_ids(now)
+    hospitals = (
+        _describe_hospital(members[key], leader, job, job_state, key in live_ids, now) for key in sorted(hospital_ids)
+    )
     versions = get_peer_protocol_versions()
     return tuple(
         add_release(item, versions.get(f"hospital-{item.hospital_id}", PROTOCOL_VERSION)) for item in hospitals
+    )
+
+
+def merge_hospitals(cohorts: Iterable[Iterable[HospitalStatus]]) -> tuple[HospitalStatus, ...]:
+    """Return one item per hospital, with its best state in any job and its problems in all of them."""
+    groups = defaultdict(list)
+    for hospital in chain.from_iterable(cohorts):
+        groups[hospital.hospital_id].append(hospital)
+    return tuple(
+        replace(
+            max(group, key=lambda item: (item.is_available, item.state == "ready")),
+            last_included_round_id=max(item.last_included_round_id or 0 for item in group) or None,
+            problem="; ".join(dict.fromkeys(item.problem for item in group if item.problem)),
+            is_faulty=any(item.is_faulty for item in group),
+            missed_round_count=max(item.missed_round_count for item in group),
+        )
+        for _, group in sorted(groups.items())
     )
 
 
@@ -46,19 +73,21 @@ def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStat
     )
 
 
-def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float) -> HospitalStatus:
+def _describe_hospital(
+    member: Member, leader: Leader, job: JobCoordinator, job_state: JobState, is_live: bool, now: float
+) -> HospitalStatus:
     session = leader.sessions.get_session(member.member_id)
-    report = leader.job.subscriptions.get_status(member.member_id)
-    penalty = leader.job.health.get_penalty(member.member_id)
-    abstention = leader.sessions.abstentions.get(member.member_id) or leader.job.subscriptions.abstentions.get(
+    report = job.subscriptions.get_status(member.member_id)
+    penalty = job.health.get_penalty(member.member_id)
+    abstention = leader.sessions.abstentions.get(member.member_id) or job.subscriptions.abstentions.get(
         member.member_id
     )
     budget = leader.sessions.budgets.get(member.member_id)
-    refusal = leader.job.subscriptions.refusals.get(member.member_id)
-    shortfall = leader.job.policy_shortfalls.get(member.member_id)
-    is_finished = leader.job.history is None or leader.job.history.model.is_finished
-    has_ended = is_finished or leader.state.job.status == "stopped"
-    if leader.state.job.status == "stopped" and abstention in ("refused", "awaiting approval"):
+    refusal = job.subscriptions.refusals.get(member.member_id)
+    shortfall = job.policy_shortfalls.get(member.member_id)
+    is_finished = job.history is None or job.history.model.is_finished
+    has_ended = is_finished or job_state.status == "stopped"
+    if job_state.status == "stopped" and abstention in ("refused", "awaiting approval"):
         # Neither decision applies to the next job.
         abstention = None
     if abstention == "left":
@@ -71,30 +100,26 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         state = "silent"
     elif abstention is not None:
         state = abstention
-    elif report is None and session.is_accepted and (has_ended or not leader.state.job.has_member(member.member_id)):
+    elif report is None and session.is_accepted and has_ended:
         state = "idle"
     elif report is None or not is_live:
         state = "catching up"
     elif report.is_ready:
         state = "ready"
     else:
-        state = "idle" if is_finished or leader.state.job.status != "running" or report.problem else "training"
+        state = "idle" if is_finished or job_state.status != "running" or report.problem else "training"
     problems = [
         shortfall and f"its policy is stricter: {shortfall}",
         penalty and penalty.reason,
         report and report.problem,
         refusal and refusal.problem,
     ]
-    if (
-        report
-        and not (has_ended or abstention)
-        and not can_afford_limit(report.weight, leader.job.planner.weight_limit)
-    ):
+    if report and not (has_ended or abstention) and not can_afford_limit(report.weight, job.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
-    lag_count = 0 if report is None else leader.job.subscriptions.count_lag(report)
+    lag_count = 0 if report is None else job.subscriptions.count_lag(report)
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
         problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
-    if session is not None and (upload_s := leader.job.scheduler.get_slow_upload(member.member_id)):
+    if session is not None and (upload_s := job.scheduler.get_slow_upload(member.member_id)):
         # Uploads may take a little over a third of `timeout_s`.
         timeout_s = 3 * math.ceil(upload_s)
         advice = (
@@ -107,10 +132,10 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, now: float
         member.member_id,
         member.name,
         state,
-        leader.state.job.get_included_round_id(member.member_id) or None,
+        job_state.get_included_round_id(member.member_id) or None,
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
-        missed_round_count=leader.state.job.count_missed_rounds(member.member_id),
+        missed_round_count=job_state.count_missed_rounds(member.member_id),
         remaining_epsilon=None if budget is None else interpolate_epsilon(budget.remaining_cost, budget.delta),
     )
 

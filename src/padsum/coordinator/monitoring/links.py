@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from padsum.coordinator.monitoring.jobs import choose_default_job
 from padsum.formatting import MAX_NAMED_COUNT
 from padsum.protocol.leader.machine import Leader
 from padsum.scheduling.decisions import ExcludedHospital, Link
@@ -53,8 +54,19 @@ def summarize_links(
 
 
 def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
-    """Only links between connected hospitals count, since the others' reports are out of date."""
-    network = leader.job.scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
-    pad_bytes = leader.job.scheduler.required_pad_bytes
-    summary = summarize_links(network, pad_bytes, tuple(leader.job.scheduler.get_excluded_hospitals(now)))
+    """Only links between connected hospitals count, since the others' reports are out of date.
+
+    The analysis is too slow to repeat for each job, so it uses the active one with the largest cohort.
+    """
+    cohort_sizes = {
+        key: len(job.subscriptions.cohort_ids)
+        for key, job in leader.jobs.items()
+        if leader.state.get_job(key).is_active
+    }
+    scheduler = leader.get_job(
+        max(cohort_sizes, key=cohort_sizes.__getitem__, default=choose_default_job(leader.state))
+    ).scheduler
+    network = scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
+    pad_bytes = scheduler.required_pad_bytes
+    summary = summarize_links(network, pad_bytes, tuple(scheduler.get_excluded_hospitals(now)))
     return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary)

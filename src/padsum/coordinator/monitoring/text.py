@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from padsum.coordinator.status import FederationStatus
+from padsum.coordinator.status import FederationStatus, JobReport
 from padsum.datapath.status import AggregatorStatus
 from padsum.formatting import format_bytes, replace_control_characters
 
@@ -11,13 +11,14 @@ MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
 
 
-def format_status(status: FederationStatus) -> str:
+def format_status(status: FederationStatus, shows_all_jobs: bool = True) -> str:
     """Names and problem texts come from other nodes, so control characters are replaced."""
-    lines = (f"{label:<{LABEL_WIDTH}}{text}" for label, text in _iterate_rows(status))
+    jobs = [job for job in status.jobs if (job.is_unfinished if shows_all_jobs else job.job_id == status.job_id)]
+    lines = (f"{label:<{LABEL_WIDTH}}{text}" for label, text in _iterate_rows(status, jobs))
     return "\n".join(map(replace_control_characters, lines))
 
 
-def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+def _iterate_rows(status: FederationStatus, jobs: list[JobReport]) -> Iterator[tuple[str, str]]:
     yield from _iterate_health_rows(status)
     policy = status.policy
     yield (
@@ -25,13 +26,19 @@ def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         f"{status.federation_name}: roster version {status.roster_version}, {status.scheme} masks, "
         f"collusion threshold {policy.collusion_threshold}, at least {policy.min_participants} participants",
     )
-    yield "Next round", status.waiting_for
+    if len(jobs) <= 1:
+        yield "Next round", status.waiting_for
     yield (
         "Rounds",
         f"{status.saved_round_count} saved with {status.update_count} updates, "
-        f"{status.abandoned_round_count} abandoned; model version {status.version_round_id}",
+        f"{status.abandoned_round_count} abandoned" + f"; model version {status.version_round_id}" * (len(jobs) <= 1),
     )
-    yield from _iterate_job_rows(status)
+    if len(jobs) <= 1:
+        yield from _iterate_job_rows(status)
+        yield from (("Schedule", _describe_schedule(job, status.is_leader)) for job in jobs if job.is_unfinished)
+    else:
+        for job in jobs:
+            yield f"Job {job.number}", _summarize_job(job, status.is_leader)
     yield (
         "Key",
         f"{format_bytes(status.used_key_bytes)} used, {format_bytes(status.drawn_key_bytes - status.used_key_bytes)} "
@@ -75,6 +82,25 @@ def _iterate_health_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         yield "" if index else "Problems", f"[{problem.severity}] {problem.summary}{detail}"
     if len(health.problems) > MAX_PROBLEM_LINE_COUNT:
         yield "", f"and {len(health.problems) - MAX_PROBLEM_LINE_COUNT} more; --json lists them all"
+
+
+def _summarize_job(job: JobReport, is_leader: bool) -> str:
+    text = f"{job.name}: {job.state}"
+    if job.round_count is not None and job.remaining_round_count is not None:
+        text += f", round {job.round_count} of {job.round_count + job.remaining_round_count}"
+    # The part after a semicolon lists links and hospitals, which --job shows.
+    return f"{text}; {_describe_schedule(job, is_leader)}" + f"; {job.waiting_for.partition('; ')[0]}" * (
+        job.state != "paused"
+    )
+
+
+def _describe_schedule(job: JobReport, is_leader: bool) -> str:
+    parts = [f"{'all' if job.hospital_ids is None else len(job.hospital_ids)} hospitals"]
+    parts += [f"every {job.interval_s:g} s" if job.interval_s else "unpaced"]
+    parts += [f"weight {job.weight:g}"] * (job.weight != 1)
+    if is_leader and job.state == "running":
+        parts += ["LATE" if job.is_late else "on time"] * bool(job.interval_s) + [f"{job.key_share:.1%} of the key"]
+    return ", ".join(parts)
 
 
 def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:

@@ -3,6 +3,7 @@
 import { getElement, renderInto } from "./dom.js";
 import { renderHospitals } from "./hospitals.js";
 import { renderJob } from "./job.js";
+import { renderJobs } from "./jobs.js";
 import { renderLinks } from "./links.js";
 import { renderBanner, renderFigures, renderHealth } from "./overview.js";
 import { TokenError, adoptFragmentToken, clearToken, fetchJson, getToken, setToken } from "./session.js";
@@ -16,6 +17,8 @@ const MAX_REPLY_DELAY_MS = 3000;
 const AGE_INTERVAL_MS = 500;
 
 const state = { snapshot: null, jobHistory: null, receivedAt: 0, requestedAt: null, hasFailed: false };
+// The ID of the job that the viewer has chosen. Until then the coordinator chooses.
+let selectedJobId = null;
 let polling = new AbortController();
 
 function renderAge() {
@@ -27,10 +30,10 @@ function renderAge() {
 }
 
 /** The snapshot is the leader's, and the history comes from this coordinator's log, which may lag. */
-function isHistoryCurrent({ status, coordinator_id }, { jobs }) {
+function isHistoryCurrent({ status, coordinator_id }, { job_id }) {
   const own = status.replication.replicas.find((replica) => replica.coordinator_id === coordinator_id);
   const isBehind = !["leader", "follower"].includes(own.state) && own.commit_index < status.replication.commit_index;
-  return !isBehind && (!status.job || jobs.at(-1)?.[0].job_id === status.job.job_id);
+  return !isBehind && (!status.job || job_id === status.job.job_id);
 }
 
 function renderPage() {
@@ -40,13 +43,16 @@ function renderPage() {
   document.querySelector("main").hidden = !snapshot;
   renderAge();
   if (!snapshot) getElement("tooltip").hidden = true;
-  else for (const render of [renderFigures, renderJob, renderLinks, renderHospitals]) render(snapshot, jobHistory);
+  else for (const render of [renderFigures, renderJobs, renderJob, renderLinks, renderHospitals]) render(snapshot, jobHistory);
 }
 
+const addJob = (path, jobId) => (jobId ? `${path}?job=${jobId}` : path);
+
 async function loadSnapshot(signal) {
+  const jobId = state.snapshot?.status.job_id;
   state.requestedAt = Date.now();
   try {
-    Object.assign(state, { snapshot: await fetchJson("api/snapshot", signal), receivedAt: Date.now(), hasFailed: false });
+    Object.assign(state, { snapshot: await fetchJson(addJob("api/snapshot", selectedJobId), signal), receivedAt: Date.now(), hasFailed: false });
   } catch (error) {
     if (signal.aborted) return;
     if (error instanceof TokenError) return showLogin(error.message);
@@ -54,12 +60,13 @@ async function loadSnapshot(signal) {
   }
   state.requestedAt = null;
   renderPage();
+  if (jobId !== state.snapshot?.status.job_id) loadHistory(signal);
 }
 
 async function loadHistory(signal) {
-  if (document.hidden) return;
+  if (document.hidden || !state.snapshot) return;
   try {
-    state.jobHistory = await fetchJson("api/history", signal);
+    state.jobHistory = await fetchJson(addJob("api/history", state.snapshot?.status.job_id), signal);
   } catch {
     // An old history stays only beside an old snapshot, where the whole page is marked as out of date.
     if (signal.aborted || !(await fetchJson("api/snapshot", signal).catch(() => null))) return;
@@ -108,6 +115,11 @@ getElement("login").addEventListener("submit", (event) => {
 getElement("theme").addEventListener("change", (event) => {
   localStorage.setItem("theme", event.target.value);
   applyTheme();
+});
+document.querySelector("main").addEventListener("click", ({ target }) => {
+  if (target.dataset.job === undefined) return;
+  selectedJobId = target.dataset.job;
+  restartPolling();
 });
 getElement("link-measure").addEventListener("change", renderPage);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", renderPage);

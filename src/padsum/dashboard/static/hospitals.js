@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, getElement, renderInto, renderTable } from "./dom.js";
 import { UNKNOWN } from "./format.js";
-import { sumValues } from "./job.js";
+import { listCohortIds, sumValues } from "./job.js";
 
 const PAGE_ROW_COUNT = 50;
 const SEVERITIES = ["critical", "warning", "notice", "healthy"];
@@ -28,10 +28,11 @@ export function renderHospitals({ status }, jobHistory) {
   const columns = jobHistory?.columns ?? [];
   const savedCount = sumValues(columns.map(({ bucket }) => bucket.saved_count));
   const counts = new Map(jobHistory?.hospital_ids.map((id, index) => [id, sumValues(columns.map((column) => column.inclusion_counts[index]))]));
+  const cohortIds = new Set(listCohortIds(status));
   rows = status.hospitals.map((hospital) => {
     const problem = problems.get(hospital.hospital_id);
     const linkProblem = problem?.cause === "hospital_excluded" ? problem.detail : problem?.subject && `reports a problem with ${problem.subject}`;
-    const share = savedCount ? (counts.get(hospital.hospital_id) ?? 0) / savedCount : null;
+    const share = savedCount && cohortIds.has(hospital.hospital_id) ? (counts.get(hospital.hospital_id) ?? 0) / savedCount : null;
     return { ...hospital, share, severity: problem && isOwn(problem) ? problem.severity : "healthy", problem: hospital.problem || linkProblem || "" };
   });
   renderRows();

@@ -1,15 +1,16 @@
-// The history of the latest job, and the list of jobs.
+// The history of the selected job.
 
 import { Chart, getShade, renderLegend } from "./charts.js";
-import { createBadge, renderTable } from "./dom.js";
-import { UNKNOWN, formatCount, formatHospitals, formatRange, formatTime } from "./format.js";
+import { formatCount, formatHospitals, formatRange, formatTime } from "./format.js";
 
 const MIN_COLUMN_COUNT = 40;
 const MAX_ROW_COUNT = 100;
-const JOB_SEVERITIES = { running: "healthy", paused: "warning", finished: "notice" };
 const charts = Object.fromEntries(["rounds", "auc", "epsilon", "participants"].map((id) => [id, new Chart(id)]));
 
-export const createJobBadge = (state) => createBadge(state, JOB_SEVERITIES[state]);
+/** Return the IDs of the selected job's cohort. */
+export const listCohortIds = ({ jobs, job_id, hospitals }) => (
+  jobs.find((job) => job.job_id === job_id)?.hospital_ids ?? hospitals.map((item) => item.hospital_id)
+);
 export const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
 function describeBucket(bucket) {
@@ -19,7 +20,7 @@ function describeBucket(bucket) {
 
 function renderParticipation(status, { columns, hospital_ids, rounds_per_column }) {
   const indexes = new Map(hospital_ids.map((id, index) => [id, index]));
-  const ids = [...new Set([...hospital_ids, ...status.hospitals.map((item) => item.hospital_id)])].sort((a, b) => a - b);
+  const ids = [...new Set([...hospital_ids, ...listCohortIds(status)])].sort((a, b) => a - b);
   const groupSize = Math.ceil(ids.length / MAX_ROW_COUNT);
   const groups = ids.flatMap((_, index) => (index % groupSize ? [] : [ids.slice(index, index + groupSize)]));
   const countUpdates = (row, column) => sumValues(groups[row].map((id) => columns[column].inclusion_counts[indexes.get(id)] ?? 0));
@@ -45,7 +46,8 @@ function renderParticipation(status, { columns, hospital_ids, rounds_per_column 
   renderLegend("rounds-legend", entries, rounds_per_column > 1 ? `${formatCount(rounds_per_column)} rounds per column, by round ID` : "columns by round ID");
 }
 
-function renderCurves({ job, hospitals }, { columns, hospital_ids }) {
+function renderCurves(status, { columns, hospital_ids }) {
+  const { job } = status;
   const rows = columns.filter(({ bucket }) => bucket.saved_count).map((column) => ({ ...column, x: column.bucket.job_round_count }));
   const drawCurve = (chart, points, limit) => {
     const maxY = Math.max(limit, ...points.map((point) => point.y));
@@ -55,7 +57,7 @@ function renderCurves({ job, hospitals }, { columns, hospital_ids }) {
     const y = sumValues(inclusion_counts) / bucket.saved_count;
     return { x, y, text: `${describeBucket(bucket)}\n${+y.toFixed(1)} hospitals per sum` };
   });
-  if (rows.length) drawCurve(charts.participants, participants, hospitals.length || hospital_ids.length);
+  if (rows.length) drawCurve(charts.participants, participants, listCohortIds(status).length || hospital_ids.length);
   else charts.participants.drawNotice("no saved round yet");
   const epsilons = rows.filter(({ epsilon }) => epsilon !== null).map(({ x, bucket, epsilon }) => (
     { x, y: epsilon, text: `${describeBucket(bucket)}\nε = ${epsilon.toFixed(2)}` }
@@ -86,12 +88,4 @@ export function renderJob(snapshot, jobHistory) {
     for (const id of ["rounds", "epsilon", "participants"]) charts[id].drawNotice(jobHistory ? "no round yet" : "no current history at this coordinator");
     renderLegend("rounds-legend", []);
   }
-  renderTable("jobs", ["Number", "Name", "State", "Applied rounds", "Probes and discarded sums", "Started"], (jobHistory?.jobs ?? []).toReversed().map(([job, state]) => [
-    job.number,
-    job.name ?? UNKNOWN,
-    createJobBadge(state),
-    formatCount(job.round_count) + (job.planned_round_count ? ` of ${formatCount(job.planned_round_count)}` : ""),
-    formatCount(job.saved_round_count - job.round_count),
-    formatTime(job.start_wall_time),
-  ]));
 }

@@ -2,13 +2,14 @@
 
 import { createBadge, createElement, renderInto, renderTable } from "./dom.js";
 import { UNKNOWN, formatBytes, formatCount, formatDuration } from "./format.js";
-import { createJobBadge, sumValues } from "./job.js";
+import { sumValues } from "./job.js";
+import { createJobBadge, listUnfinishedJobs, summarizeJobs } from "./jobs.js";
 import { getToken } from "./session.js";
 
 const RATE_COLUMN_COUNT = 20;
 const TITLES = {
   healthy: "✓ Healthy", degraded: "▲ Degraded", critical: "✕ Critical", stale: "? Out of date",
-  paused: "‖ Paused", stopped: "■ Stopped", finished: "✓ Finished", idle: "No job", unknown: "padsum",
+  paused: "‖ Paused", stopped: "■ Stopped", finished: "✓ Finished", queued: "Queued", idle: "No job", unknown: "padsum",
 };
 
 export function renderBanner(level, headline, alternatives = []) {
@@ -28,7 +29,11 @@ function createDashboardLink({ coordinator_id, url, tunnel_host }) {
 
 /** `staleAgeS` is the age of a snapshot that is out of date, and otherwise null. */
 export function renderHealth(snapshot, staleAgeS) {
-  const { status, job_state, coordinator_id, dashboards } = snapshot;
+  const { status, coordinator_id, dashboards } = snapshot;
+  // The banner covers all jobs, whichever is selected.
+  const unfinishedJobs = listUnfinishedJobs(status);
+  const job_state = ["running", "paused", "queued"].find((state) => unfinishedJobs.some((job) => job.state === state)) ?? snapshot.job_state;
+  const hasOtherJobs = unfinishedJobs.some((job) => job.job_id !== status.job_id);
   const alternatives = dashboards.filter((item) => item.coordinator_id !== coordinator_id).map(createDashboardLink);
   let { problems } = status.health;
   if (staleAgeS !== null) {
@@ -36,12 +41,13 @@ export function renderHealth(snapshot, staleAgeS) {
     renderBanner("stale", summary, alternatives);
     problems = [{ severity: "unknown", summary }, ...problems];
   } else if (status.health.level === "healthy") {
-    renderBanner(job_state === "running" ? "healthy" : (job_state ?? "idle"), status.waiting_for);
+    renderBanner(job_state === "running" ? "healthy" : (job_state ?? "idle"), hasOtherJobs ? `Jobs: ${summarizeJobs(status)}` : status.waiting_for);
   } else {
     const rest = problems.length > 1 ? ` (+${problems.length - 1} more)` : "";
-    const jobState = job_state && job_state !== "running" ? `The job is ${job_state}. ` : "";
+    const jobState = job_state && job_state !== "running" && !hasOtherJobs ? `The job is ${job_state}. ` : "";
     renderBanner(status.health.level, jobState + problems[0].summary + rest, status.is_leader ? [] : alternatives);
   }
+  renderInto("waiting-title", hasOtherJobs && status.job ? `Next round of ${status.job.job.name}` : "Next round");
   renderInto("waiting", staleAgeS === null ? status.waiting_for : UNKNOWN);
   renderInto("problems-title", problems.length ? `Problems (${problems.length})` : "Problems");
   const items = problems.map(({ severity, summary, detail = "" }) => [
@@ -118,7 +124,8 @@ function listRateFigures({ status, job_state }, jobHistory) {
 
 export function renderFigures(snapshot, jobHistory) {
   const { status, available_ids } = snapshot;
-  const { policy, active_rounds, drawn_key_bytes, used_key_bytes, update_count } = status;
+  const active_rounds = status.active_rounds.filter((round) => round.job_id === status.job_id);
+  const { policy, drawn_key_bytes, used_key_bytes, update_count } = status;
   renderInto("federation", status.federation_name);
   renderInto("policy", `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · roster version ${status.roster_version}`);
   const age = status.model_age_s === null ? "" : ` · model changed ${formatDuration(status.model_age_s)} ago`;
