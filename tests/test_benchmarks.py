@@ -13,6 +13,7 @@ ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
 OPTIONAL_PACKAGE_NAMES = {"matplotlib", "torch", "timm", "flwr", "sklearn"}
 # tests/protocol/test_control_traffic.py runs control_scale.
 SMALLEST_RUNS = [
+    "key_bound --seeds=1 --set=duration_s=20 scenarios/shared_hubs.toml",
     "key_delivery --hospitals=12 --holders=12 --key-servers=1 --rounds=1",
     "long_log --rounds=1000 --jobs=2",
     "masking_steps --parameters=1000 --rounds=1",

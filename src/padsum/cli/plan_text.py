@@ -1,12 +1,14 @@
-"""The report of `padsum plan` as text."""
+"""The report of `padsum plan` as text or JSON."""
 
 from collections.abc import Callable
 
+import msgspec
 from rich.console import Console
 from rich.table import Table
 
 from padsum.cli.plan_report import PlanReport, SchemeReport
-from padsum.formatting import format_bytes, format_names
+from padsum.cli.plan_workload import JobPlan, WorkloadReport
+from padsum.formatting import format_bytes, format_ids, format_names, replace_control_characters
 
 
 def _format_rate(rate: float) -> str:
@@ -16,7 +18,10 @@ def _format_rate(rate: float) -> str:
 def _format_cadence(scheme: SchemeReport) -> str:
     if scheme.does_key_expire_first:
         return "key expires first"
-    cadence_s = scheme.fastest_cadence_s
+    return _format_seconds(scheme.fastest_cadence_s)
+
+
+def _format_seconds(cadence_s: float) -> str:
     return f"{cadence_s:.3g} s" if cadence_s < 100 else f"{cadence_s:,.0f} s"
 
 
@@ -96,8 +101,73 @@ def _list_recommendations(report: PlanReport) -> list[str]:
     return lines
 
 
-def print_report(report: PlanReport) -> None:
+def print_report(report: PlanReport | WorkloadReport, is_json: bool) -> None:
     console = Console(markup=False, highlight=False, emoji=False)
+    if is_json:
+        print(msgspec.json.format(msgspec.json.encode(report).decode()))
+    elif isinstance(report, WorkloadReport):
+        console.print(_build_job_table(report))
+        console.print("", *_describe_workload(report), sep="\n", soft_wrap=True)
+    else:
+        _print_schemes(console, report)
+
+
+def _judge_job(job: JobPlan) -> str:
+    if job.fastest_cadence_s is None:
+        return "never fits"
+    return {None: "unpaced", True: "on time", False: "late"}[job.is_on_time]
+
+
+def _build_job_table(report: WorkloadReport) -> Table:
+    table = Table(box=None, pad_edge=False)
+    table.add_column("Job", overflow="fold")
+    for title in ("Listed", "Holders", "Key", "Fastest", "Rounds/h", "Updates/h", ""):
+        table.add_column(title, justify="right", no_wrap=True)
+    for job in report.jobs:
+        table.add_row(
+            replace_control_characters(job.name),
+            f"{job.mean_participants or 0:.0f}/{job.cohort_size}",
+            f"{job.mean_holders or 0:.0f}",
+            format_bytes(job.key_bytes_per_round) if job.key_bytes_per_round else "-",
+            _format_seconds(job.fastest_cadence_s) if job.fastest_cadence_s else "-",
+            f"{job.rounds_per_hour:,.1f}",
+            f"{job.weighted_updates_per_hour:,.0f}",
+            _judge_job(job),
+        )
+    return table
+
+
+def _describe_workload(report: WorkloadReport) -> list[str]:
+    lines = [f"{report.weighted_updates_per_hour:,.0f} weighted updates per hour, counting key only."]
+    if report.limits:
+        names = [f"{limit.name} ({limit.utilization:.0%})" for limit in report.limits]
+        lines.append(f"Limited by {format_names(names, len(names), 3)}.")
+    if limit := report.paced_limit:
+        lines.append(f"The paced jobs need {limit.utilization:.0%} of the key of {limit.name}.")
+    for job in report.jobs:
+        if job.fastest_cadence_s is None:
+            lines.append(
+                f"No round of {job.name!r} fits: too many links are dead, or their key expires first. "
+                "Lower its coordinate_fraction or its size."
+            )
+        if short_ids := job.hospitals_without_budget:
+            can_run = job.cohort_size - len(short_ids) >= report.policy.min_participants
+            lines.append(
+                f"{job.name!r} exceeds the lifetime privacy budget of {format_ids('hospital', short_ids)}"
+                f"{'' if can_run else ', and cannot run'}."
+            )
+    if report.upgrades:
+        lines.append("\nUpgrades that gain most")
+    for upgrade in report.upgrades:
+        paced_need = f", and the paced jobs need {upgrade.paced_utilization:.0%}" if report.paced_limit else ""
+        lines.append(
+            f"  {upgrade.factor:g} times the rate of {upgrade.name}: "
+            f"{upgrade.weighted_updates_per_hour:,.0f} per hour{paced_need}"
+        )
+    return lines
+
+
+def _print_schemes(console: Console, report: PlanReport) -> None:
     rates = " to ".join(dict.fromkeys(map(_format_rate, (report.min_rate_bytes_per_s, report.max_rate_bytes_per_s))))
     dead_links = f" ({report.dead_link_count:,} dead or absent)" if report.dead_link_count else ""
     downtime = f", sites down {report.downtime_fraction * 100:.3g}% of the time" if report.downtime_fraction else ""

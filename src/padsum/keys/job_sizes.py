@@ -21,6 +21,7 @@ from padsum.protocol.leader.widths import WidthController
 from padsum.scheduling.availability import AvailabilityTable
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
+from padsum.scheduling.workload import WorkloadJob
 
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
 # A pad from a standard device also takes its MAC key, and half of a key of 1,024 bits.
@@ -71,3 +72,19 @@ def compute_usable_lifetime(job: JobSpec, policy: Policy, interval_s: float, lif
     value_count = max(math.ceil(job.parameter_count / job.block_count), STATISTIC_LENGTH)
     timing.is_key_expiring = True
     return lifetime_s - STOCK_LIFETIME_FACTOR * timing.choose_timeout(value_count, policy.min_participants, lifetime_s)
+
+
+def create_workload_job(
+    job: JobSpec, policy: Policy, interval_s: float, weight: float, lifetime_s: float, is_buffered: bool
+) -> WorkloadJob:
+    """`job` must name its `hospital_ids`."""
+    return WorkloadJob(
+        name=job.name,
+        value_count=math.ceil(job.parameter_count / job.block_count),
+        sizer=create_sizer(job, policy, is_buffered),
+        first_sizer=create_sizer(job, policy, is_buffered, is_first_round=True),
+        usable_lifetime_s=compute_usable_lifetime(job, policy, interval_s, lifetime_s),
+        cohort_ids=job.hospital_ids or (),
+        interval_s=interval_s,
+        weight=weight,
+    )

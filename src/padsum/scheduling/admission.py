@@ -58,6 +58,7 @@ def build_empty_network(
         group_index=GroupIndex(groups, ids, rates.shape[1]),
         group_stock_bytes=np.zeros(len(groups)),
         group_rates=np.array([group.bytes_per_s for group in groups], np.float64),
+        group_usages_s=np.zeros(len(groups)),
         group_lifetime_s=usable_lifetime_s,
     )
 

@@ -1,0 +1,46 @@
+import re
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.coordinator.key_fit import KeyCapacity
+from padsum.errors import ConfigError
+from padsum.learning.job import create_vector_job
+from padsum.masking.layout import Layout
+from padsum.masking.policy import create_policy
+from padsum.scheduling.admission import JobDemand
+from padsum.scheduling.capacity import SharedCapacity, Trunk
+from padsum.scheduling.reservations import KeyDemand
+from padsum.scheduling.settings import RoundSettings
+
+IDS = tuple(range(20))
+GROUPS = SharedCapacity(50_000, (Trunk(IDS[:16], IDS[16:], 15_000),)).list_groups(IDS)
+JOB = create_vector_job(150_000)
+
+
+def create_capacity(demands=(), lifetime_s=900.0, scheme="striped"):
+    rates = np.full((20, 20), 10_000.0)
+    return KeyCapacity(create_policy(20), RoundSettings(scheme), list(IDS), rates, GROUPS, lifetime_s, list(demands))
+
+
+@pytest.mark.parametrize("lifetime_s", [900.0, np.inf])
+@pytest.mark.parametrize("scheme", ["striped", "graph"])
+def test_job_that_fits_gets_no_warning(lifetime_s, scheme):
+    assert create_capacity(lifetime_s=lifetime_s, scheme=scheme).check_job(JOB, 600) is None
+
+
+def test_warning_names_the_trunk_that_a_running_job_needs_too():
+    running = JobDemand(KeyDemand(Layout("striped", IDS, IDS[:16]), 9000), period_s=40, interval_s=60)
+
+    assert create_capacity().check_job(JOB, 60) is None
+    assert "of the key of trunk 1" in create_capacity([running]).check_job(JOB, 60)
+
+
+def test_job_that_never_fits_is_refused_with_a_setting_that_does():
+    job = create_vector_job(32_000_000)
+    with pytest.raises(ConfigError, match="can never hold") as error:
+        create_capacity().check_job(job, 3600)
+
+    fraction = float(re.search(r"coordinate_fraction = (\S+)", str(error.value))[1])
+    assert create_capacity().check_job(replace(job, coordinate_fraction=fraction, hospital_ids=IDS[:16]), 3600) is None
