@@ -9,7 +9,7 @@ from padsum.learning.feature_statistic.record import read_contributions
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
 from tests.support.waiting import wait_until
 
-KEY = f"default/{BACKBONE}/{FEATURE_COUNT}"
+KEY = f"{BACKBONE}/{FEATURE_COUNT}"
 
 
 def start_job(cluster, rounds):

@@ -1,18 +1,22 @@
 """The sum that is revealed only once, with real state machines and real records of the sites."""
 
+import itertools
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from padsum.events import MessageRefused, ResponseSent, UpdateMasked
+from padsum.events import MessageRefused, PlanAccepted, ResponseSent, UpdateMasked
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.protocol import log
 from padsum.protocol.hospital import effects
 from padsum.protocol.leader import planning
+from padsum.protocol.releases import get_release_quorum
 from padsum.protocol.round_messages import Close, Confirm, Reject, Response, Unmask, Upload
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
 from padsum.scheduling.failures import FailureHistory, RoundFailures
 from padsum.scheduling.striped_planner import list_shapes
+from tests.protocol.jobs import JobModel, JobScript
 from tests.protocol.scripting import HOSPITAL_COUNT, POLICY, Encoder, Script, TrainingModel
 
 KEY = "default/test"
@@ -20,6 +24,12 @@ KEY = "default/test"
 
 class ReleaseModel(TrainingModel):
     """Its first round is a release."""
+
+    statistic_key = KEY
+
+    @property
+    def has_statistic(self):
+        return bool(self.steps)
 
     @property
     def is_statistic_round(self):
@@ -168,11 +178,40 @@ def test_holders_alone_cannot_confirm_a_release():
     script = ReleaseScript(hospital_count=40, hub_count=12)
     script.run_until_sent(Unmask)
     (message,) = script.get_in_transit(0, Unmask)
-    for confirmer_count, expected_response_count in ((20, 0), (21, 1)):
+    for confirmer_count, expected_response_count in ((22, 0), (23, 1)):
         macs = {key: message.macs[key] for key in range(confirmer_count)}
         script._deliver_item(0, replace(message, macs=macs))
         assert len(script.get_events(ResponseSent)) == expected_response_count
     assert script.get_in_transit(0, Reject)
+
+
+class ReleaseJobModel(JobModel):
+    statistic_key, has_statistic = KEY, ReleaseModel.has_statistic
+    is_statistic_round, is_release = ReleaseModel.is_statistic_round, ReleaseModel.is_release
+    plan_encoding, can_overlap = ReleaseModel.plan_encoding, ReleaseModel.can_overlap
+
+
+class ReleaseJobScript(JobScript, ReleaseScript):
+    model_type = ReleaseJobModel
+
+
+def test_only_one_of_several_first_jobs_attempts_the_release_and_the_others_await_it():
+    script = ReleaseJobScript()
+    for job_id, cohort_ids in (("a", range(13)), ("b", range(3, 16)), ("c", None)):
+        script.start_job(job_id, cohort_ids)
+    weight_limit, participant_count = script.save_first_round()
+    script.run_for(5)
+    assert (weight_limit, script.count_records()) == (1, participant_count)
+    assert len({event.job_id for event in script.get_events(PlanAccepted)}) == 1
+
+
+@pytest.mark.parametrize("collusion_threshold", [1, 4, 8])
+def test_two_cohorts_can_both_reveal_a_sum_only_if_the_lists_differ_by_ten_sites(collusion_threshold):
+    for first_size, second_size in itertools.product(range(10 + collusion_threshold, 60), repeat=2):
+        quorums = [get_release_quorum(size, collusion_threshold) for size in (first_size, second_size)]
+        # Only colluding sites confirm both lists.
+        min_union_size = sum(quorums) - collusion_threshold
+        assert 2 * min_union_size - first_size - second_size >= 10
 
 
 def test_a_quiet_history_does_not_lower_the_spares_of_a_release():

@@ -15,7 +15,7 @@ from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import copy_logged_costs, summarize_job
 from padsum.coordinator.requests import JobEndedError, JobStateError
-from padsum.coordinator.statistics import attach_statistic
+from padsum.coordinator.statistics import attach_statistic, describe_partial_release, find_statistic_sources
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning.model import GlobalModel, has_settings, load_model
@@ -54,7 +54,7 @@ class JobControl:
         self._pending_statuses: dict[str, JobStatus] = {}
 
     async def run(self) -> None:
-        """Start queued jobs and pause failing ones, until cancelled."""
+        """Start queued jobs, pause failing ones and share feature statistics, until cancelled."""
         changes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -63,6 +63,9 @@ class JobControl:
                     changes[job_id] = tasks.create_task(_retry_change(self._pause_failing_job, job_id))
                 if (next_id := self._find_startable_job()) is not None and next_id not in changes:
                     changes[next_id] = tasks.create_task(_retry_change(self._start_queued_job, next_id))
+                for job_id in sorted(find_statistic_sources(self.term.leader.jobs).keys() - changes.keys()):
+                    if self.term.leader.state.get_job(job_id).is_active:
+                        changes[job_id] = tasks.create_task(_retry_change(self._share_statistic, job_id))
                 await self.term.jobs_changed.wait(RETRY_INTERVAL_S)
 
     async def reserve_number(self) -> int:
@@ -83,9 +86,10 @@ class JobControl:
         except ConfigError as error:
             self._reserved_number -= number == self._reserved_number and not request.is_dry_run
             raise requests.JobConfigError(str(error)) from None
+        model = await attach_statistic(self._archive, model)
+        warnings += describe_partial_release(model, self.term.leader.sessions.roster.hospital_ids)
         if request.is_dry_run:
             return requests.StartedJob(self._choose_first_status(notes), b"", warnings, notes)
-        model = await attach_statistic(self._archive, model)
         summary = await asyncio.to_thread(summarize_job, model, number, model.job.name)
         logged_numbers = {job.number for job in await self._archive.list_jobs()}
         state = self.term.leader.state
@@ -184,6 +188,13 @@ class JobControl:
             if self._find_startable_job() == job_id:
                 with self._hold_status(job_id, "running"):
                     await self._commit_version(job_id, "running", model)
+
+    async def _share_statistic(self, job_id: str) -> None:
+        async with self.term.quiesce_job(job_id):
+            model, job = await self._wait_for_model(job_id), self._require_job(job_id)
+            source = find_statistic_sources(self.term.leader.jobs).get(job_id)
+            if source is not None and job.status is not None and job.is_active:
+                await self._commit_version(job_id, job.status, model.reuse_statistic(source))
 
     async def _pause_failing_job(self, job_id: str) -> None:
         async with self.term.quiesce_job(job_id):

@@ -1,15 +1,39 @@
-"""Gives a new job the feature statistic that an earlier one has released.
+"""Gives a new job the feature statistic that another one has released.
 
 A statistic is part of every later model of its job, and of each job that reuses it. No prune, backup or restore drops
 a job's last model, so the statistic needs no storage of its own.
 """
 
 import logging
+from collections.abc import Mapping, Set
 
 from padsum.coordinator.archive import Archive, find_last_model
 from padsum.learning.model import GlobalModel
+from padsum.protocol.leader.job import JobCoordinator
 
 logger = logging.getLogger(__name__)
+
+
+def find_statistic_sources(jobs: Mapping[str, JobCoordinator]) -> dict[str, GlobalModel]:
+    """Return, by the ID of each job that still needs a statistic, the model of another job that has released it."""
+    models = {key: job.model for key, job in jobs.items() if job.history and isinstance(job.model, GlobalModel)}
+    sources = {model.statistic_key: model for model in models.values() if model.has_statistic}
+    return {
+        job_id: sources[model.statistic_key]
+        for job_id, model in models.items()
+        if model.is_release() and model.statistic_key in sources
+    }
+
+
+def describe_partial_release(model: GlobalModel, roster_ids: Set[int]) -> list[str]:
+    """Return a warning if the first version `model` would release the statistic of only a part of the roster."""
+    if not model.is_release() or model.cohort_ids is None or model.cohort_ids >= roster_ids:
+        return []
+    return [
+        f"The job computes the feature statistic of backbone={model.job.backbone!r} from its "
+        f"{len(model.cohort_ids & roster_ids)} hospitals, and every later job reuses that. For a more accurate one, "
+        "first run a job with rounds=1 on the whole roster."
+    ]
 
 
 async def attach_statistic(archive: Archive, model: GlobalModel) -> GlobalModel:

@@ -115,6 +115,14 @@ class GlobalModel:
     def statistic(self) -> FeatureStatistic | None:
         return read_statistic(self._arrays, self.job.feature_count)
 
+    @cached_property
+    def statistic_key(self) -> str:
+        return self.progress.statistic_key
+
+    @property
+    def has_statistic(self) -> bool:
+        return self.progress.statistic is not None
+
     @property
     def packed_statistic(self) -> bytes:
         """The float32 values of `statistic`, or no bytes without one."""

@@ -58,6 +58,14 @@ class Model(Protocol):
         """Whether the next round measures the federation instead of training, and so should cover all of it."""
 
     @property
+    def statistic_key(self) -> str:
+        """Jobs with the same key share one release."""
+
+    @property
+    def has_statistic(self) -> bool:
+        """Whether the model has the result of that release."""
+
+    @property
     def rejected_round_id(self) -> int | None:
         """The latest saved round whose sum healthy hospitals cannot have produced."""
 

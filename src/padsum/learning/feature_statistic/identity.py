@@ -26,8 +26,11 @@ class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def get_statistic_key(job: JobSpec, parameter_digest: bytes) -> str:
-    """Return the name under which the statistic is released once. A module's own encoder is a backbone by itself."""
-    key = f"{job.dataset}/{job.backbone}/{job.feature_count}"
+    """Return the name under which the statistic is released once. A module's own encoder is a backbone by itself.
+
+    It omits `job.dataset`: two data sets of a site may have the same patients, or the same means.
+    """
+    key = f"{job.backbone}/{job.feature_count}"
     if job.image_size is None:
         return key
     encoder = msgspec.msgpack.encode((job.trainer, job.trainer_options, job.tensors, parameter_digest), order="sorted")

@@ -27,6 +27,16 @@ class _RunningJob:
     timeout_s: float = 0.0
 
 
+def _awaits_statistic(job: JobCoordinator, jobs: Iterable[JobCoordinator]) -> bool:
+    """A site confirms only its last upload for a statistic, so two concurrent releases could both lose their quorum."""
+    return job.model.is_release() and any(
+        other.model.statistic_key == job.model.statistic_key
+        and (other.model.has_statistic or any(round_.plan.site_count for round_ in other.rounds.values()))
+        for other in jobs
+        if other.history is not None
+    )
+
+
 class RoundOpener:
     """A job is looked at only after an input of its own, or at the time that its last decision has computed."""
 
@@ -76,6 +86,7 @@ class RoundOpener:
             job = jobs[job_id]
             has_turn = index < MAX_DECISIONS_PER_POLL and now >= self._round_ids.available_at
             if has_turn and may_open(job) and now >= job.get_slot_time():
+                job.planner.awaits_statistic = _awaits_statistic(job, jobs.values())
                 effects += self._plan_round(job, now)
                 job.record_delay(state, "", now)
             self._update_job(job, state, may_open, now)

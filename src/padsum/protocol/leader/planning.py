@@ -38,6 +38,8 @@ class RoundPlanner:
         timing: Timing,
     ) -> None:
         self.widths = WidthController()
+        # Whether another job is releasing, or has released, the statistic that this one needs.
+        self.awaits_statistic = False
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
@@ -112,6 +114,9 @@ class RoundPlanner:
             len(set(sender_ids) - self._low_weights.keys()) >= release_size
             and scheduler.failures.consecutive_loss_count < MAX_RELEASE_ATTEMPT_COUNT
         )
+        if self.awaits_statistic:
+            scheduler.release_reservation()
+            return Wait("waiting for the feature statistic of another job", WaitCause.READINESS, now + MAX_RETRY_S)
         if not model.is_release() or is_probe or can_release:
             is_probe = is_probe or model.needs_probe(sender_ids)
         elif wait := self._await_release(release_size, now):
