@@ -42,8 +42,10 @@ def replace_hospital(cluster, hospital_id, alter_message):
     async def connect_altering(address, context, peer):
         connection = await connect(address, context, peer)
         send = connection.send
-        connection.send = lambda frame, is_urgent=False, check=None: send(
-            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer)), is_urgent, check
+        connection.send = lambda frame, *arguments, **options: send(
+            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer)),
+            *arguments,
+            **options,
         )
         return connection
 

@@ -10,21 +10,9 @@ from padsum.errors import PadsumError
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_runner import JobRunner
 from padsum.hospital.training import TrainingExecutor
+from tests.support.virtual_loop import VirtualLoop
 
 SHORT_CALL_S = 2
-
-
-class VirtualLoop(asyncio.SelectorEventLoop):
-    def __init__(self):
-        super().__init__()
-        self.now, self._selector.select = 0.0, self._advance_time
-
-    def time(self):
-        return self.now
-
-    def _advance_time(self, timeout_s):
-        self.now += timeout_s
-        return []
 
 
 @pytest.fixture

@@ -1,29 +1,39 @@
+import asyncio
 import math
+from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from padsum.config.federation import Federation, HospitalSpec
+from padsum.hospital.environment import HospitalEnvironment
+from padsum.hospital.job_runner import JobRunner
+from padsum.hospital.training import TrainingExecutor
 from padsum.learning.model import create_model
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.protocol.hospital.updates import Updates
 from padsum.scheduling.settings import RoundSettings
 from tests.support.learning import NO_PRIVACY, build_contributor, build_job
+from tests.support.virtual_loop import VirtualLoop
 
 
 def observe_readiness(contributor, model, duration_s, fixed_duration_s=None):
     """Return the first millisecond at which the update is ready, and the reported duration."""
     updates = Updates(contributor, max_staleness_s=600)
     updates.handle_model(model, False)
-    contribution = contributor.compute(updates.start_computation(model, 0, 0.0).model)
-    contribution.fixed_duration_s = fixed_duration_s
-    updates.handle_contribution(contribution, duration_s)
-    for time_ms in range(math.ceil(duration_s * 1000), 100_000):
-        updates.release_contribution(time_ms / 1000 + 1e-9)
-        if updates.is_ready(model, time_ms / 1000):
-            return time_ms, updates.training_s
-        assert updates.start_computation(model, 0, time_ms / 1000) is None and not updates.training_s
-    pytest.fail("the update is never ready")
+    request, contributor.site.plugins.get_fixed_duration = (
+        updates.start_computation(model, 0, 0.0),
+        lambda _: fixed_duration_s,
+    )
+    with asyncio.Runner(loop_factory=VirtualLoop) as loop_runner:
+        loop = loop_runner.get_loop()
+        environment = HospitalEnvironment(start_thread=partial(loop.call_later, duration_s))
+        runner = JobRunner(contributor, TrainingExecutor(2, 1.0), environment, lambda: None)
+        with mock.patch("padsum.hospital.job_runner.get_monotonic_time", loop.time):
+            updates.handle_contribution(loop_runner.run(runner.compute_contribution(request.model)), loop.time())
+    assert updates.is_ready(model, loop.time())
+    return math.ceil(1000 * loop.time() - 1e-6), pytest.approx(updates.training_s, rel=1e-12)
 
 
 @pytest.mark.parametrize(
