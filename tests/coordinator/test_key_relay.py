@@ -1,22 +1,22 @@
 from padsum.coordinator import key_relay
-from padsum.protocol.key_messages import KeyForward, KeyProblem, KeyProblemCause, KeyReport
+from padsum.protocol.key_messages import BufferDemand, BufferDemands, KeyForward, KeyProblem, KeyProblemCause, KeyReport
 from tests.support.keys import ManualClock
 from tests.support.waiting import wait_until_async
 
 
 async def test_each_recipient_gets_one_message_that_names_the_senders():
-    sent = {}
-    relay = key_relay.KeyRelay(sent.__setitem__, lambda: 500)
+    sent, demands = {}, BufferDemands(BufferDemand(500, 500, 500))
+    relay = key_relay.KeyRelay(sent.__setitem__, lambda hospital_id: demands)
     relay.handle_report(0, KeyReport({2: b"a"}, ()))
     relay.handle_report(1, KeyReport({2: b"b"}, ()))
     await wait_until_async(lambda: sent)
-    assert sent == {0: KeyForward([], 500), 1: KeyForward([], 500), 2: KeyForward([(0, b"a"), (1, b"b")], 500)}
+    assert sent == {0: KeyForward([], demands), 1: KeyForward([], demands), 2: KeyForward([(0, b"a"), (1, b"b")], None)}
 
 
 async def test_problems_are_merged_by_source_and_cause_until_they_are_withdrawn_or_stale(monkeypatch):
     clock = ManualClock()
     monkeypatch.setattr(key_relay, "get_monotonic_time", clock)
-    relay = key_relay.KeyRelay(lambda hospital_id, message: None, lambda: 0)
+    relay = key_relay.KeyRelay(lambda hospital_id, message: None, lambda hospital_id: BufferDemands())
     for hospital_id, cause, peer_ids in (
         (5, KeyProblemCause.UNREACHABLE, (0, 1)),
         (0, KeyProblemCause.UNREACHABLE, (5,)),

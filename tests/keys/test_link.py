@@ -283,16 +283,6 @@ def test_resumed_memory_snapshot_repeats_no_pad(pair, has_new_session):
     assert read_material(pair.ends[1].fetch_pad(pad.reference, PAD_BYTES)) == read_material(pad)
 
 
-@pytest.mark.xfail(reason="each session destroys the drawn part of a pad", strict=True, raises=AssertionError)
-def test_pad_accumulates_over_sessions_that_are_shorter_than_its_refill(pair):
-    for _ in range(5):
-        pair.ends[0].start_session(pair.now)
-        pair.exchange_messages()
-        pair.draw_keys(0, PAD_BYTES // KEY_BYTES)
-        pair.exchange_messages()
-    assert pair.draw_pad(0) is not None
-
-
 def test_new_session_keeps_the_copy_of_an_open_round_and_no_key_that_was_requested_before(pair):
     pair.fill_buffers()
     pad = pair.draw_pad(0)

@@ -7,117 +7,17 @@ import uuid
 
 import pytest
 from aiohttp import web
-from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
-from padsum.keys import client, endpoint, refill_timer, repeat_guard, seen_ids, standard
 from padsum.keys import device as device_module
-from tests.support.key_device import start_mock_device
+from padsum.keys import endpoint, refill_timer, repeat_guard, seen_ids
+from padsum.keys.device_peer import PAD_MARGIN_FACTOR
+from padsum.scheduling.buffers import DrawSummary
+from tests.support.key_relay import PAD_BYTES
 from tests.support.keys import read_material
 from tests.support.waiting import wait_until_async
-
-PAD_BYTES = 3000
-
-
-class Relay:
-    """Runs the key clients of hospitals 0 and 1 against the leader's relay. `elapsed_s` advances their clock."""
-
-    def __init__(self):
-        self.pad_bytes = PAD_BYTES
-        self.elapsed_s = 0
-        self.clients = {}
-        self.report_count = 0
-        self._tasks = {}
-        self._relay = key_relay.KeyRelay(self._send_forward, lambda: self.pad_bytes)
-
-    def _send_forward(self, hospital_id, message):
-        if hospital_id in self.clients:
-            self.clients[hospital_id].handle_forward(message)
-
-    async def start_clients(self, network, hospital_ids=(0, 1), **setting_changes):
-        await self.stop_clients(hospital_ids)
-        for hospital_id in hospital_ids:
-            key_client = self.clients[hospital_id] = network.create_client(hospital_id, **setting_changes)
-            key_client.set_roster(network.sign_roster([0, 1], version=1), [1 - hospital_id])
-
-            def send_report(report, hospital_id=hospital_id):
-                self.report_count += 1
-                self._relay.handle_report(hospital_id, report)
-
-            self._tasks[hospital_id] = asyncio.create_task(key_client.run(send_report, lambda: True))
-
-    async def stop_clients(self, hospital_ids=(0, 1)):
-        for hospital_id in self._tasks.keys() & hospital_ids:
-            task = self._tasks.pop(hospital_id)
-            if not task.cancel():
-                task.result()
-            await self.clients.pop(hospital_id).close()
-
-    async def get_stock(self):
-        """Return the stock of the direction that has less."""
-        stock = await self.clients[0].get_stock([1], 30)
-        return min(stock.outgoing_bytes[0], stock.stock_bytes[0] - stock.outgoing_bytes[0])
-
-    async def draw_pad(self, sender_id=0):
-        pads = await self.clients[sender_id].draw_pads(1, [1 - sender_id], self.pad_bytes, 25, 25)
-        return pads.get(1 - sender_id)
-
-    async def wait_for_stock(self):
-        async def has_stock():
-            return await self.get_stock() >= self.pad_bytes
-
-        await wait_until_async(has_stock)
-
-    async def run_round(self):
-        """Wait for stock, check that both ends get equal pads in both directions, and return the last pad."""
-        await self.wait_for_stock()
-        for sender_id in (0, 1):
-            pad = await self.draw_pad(sender_id)
-            copies = await self.clients[1 - sender_id].fetch_pads(1, {sender_id: pad.reference}, self.pad_bytes)
-            assert (read_material(copies[sender_id]), copies[sender_id].key_id) == (read_material(pad), pad.key_id)
-        return pad
-
-    def find_problem(self, cause):
-        return next((problem for problem in self._relay.get_problems() if problem.cause == cause), None)
-
-    async def wait_for_problem(self, cause):
-        await wait_until_async(lambda: self.find_problem(cause))
-        return self.find_problem(cause).description
-
-
-@pytest.fixture
-async def relay(monkeypatch):
-    relay = Relay()
-    for module in (client, device_module, repeat_guard, standard):
-        monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + relay.elapsed_s)
-    for module, name in (
-        (client, "POLL_INTERVAL_S"),
-        (client, "REPORT_INTERVAL_S"),
-        (device_module, "COPY_ARRIVAL_TIMEOUT_S"),
-        (device_module, "FIRST_RETRY_DELAY_S"),
-        (key_relay, "FORWARD_INTERVAL_S"),
-        (seen_ids, "WRITE_INTERVAL_S"),
-        (seen_ids, "MAX_WRITE_INTERVAL_S"),
-        (refill_timer, "DRAW_INTERVAL_S"),
-        (standard, "DRAW_INTERVAL_S"),
-    ):
-        monkeypatch.setattr(module, name, getattr(module, name) / 20)
-    yield relay
-    await relay.stop_clients()
-
-
-@pytest.fixture
-async def device(network, relay):
-    async with start_mock_device(network.load_config("key-server-0").credentials) as device:
-
-        async def start_clients(hospital_ids=(0, 1), **changes):
-            await relay.start_clients(network, hospital_ids, devices=(replace(device.settings, **changes),))
-
-        device.start_clients = start_clients
-        yield device
-        await relay.stop_clients()
 
 
 def create_error(status):
@@ -134,8 +34,8 @@ async def test_pad_is_joined_from_keys_and_dated_by_the_age_bound(standard_netwo
 
 
 async def test_reported_stock_covers_as_many_pads_as_it_promises(standard_network, relay):
-    relay.pad_bytes = 129
-    await relay.start_clients(standard_network, round_interval_s=0)
+    relay.pad_bytes, relay.interval_s = 129, 0
+    await relay.start_clients(standard_network)
     await relay.wait_for_stock()
     pad_count = int((await relay.clients[0].get_stock([1], 30)).outgoing_bytes[0] // relay.pad_bytes)
     assert pad_count > 1
@@ -326,8 +226,7 @@ async def test_repeating_device_is_refused_for_one_lifetime_after_a_disk_loss(de
     assert "refused for another" in await relay.wait_for_problem("repeated_delivery")
     device.generate_id = generate_id
     relay.elapsed_s += 800
-    report_count = relay.report_count
-    await wait_until_async(lambda: relay.report_count > report_count + 20)
+    await relay.wait_for_reports(20)
     assert (await relay.get_stock(), await relay.draw_pad(0), await relay.draw_pad(1)) == (0, None, None)
     relay.elapsed_s += 100
     await relay.run_round()
@@ -384,8 +283,7 @@ async def test_restarted_hospitals_wait_until_a_restored_device_has_no_earlier_k
     repeated_indexes = start_key_stream(device)
     await device.start_clients(max_key_age_s=600)
     relay.elapsed_s += 300
-    report_count = relay.report_count
-    await wait_until_async(lambda: relay.report_count > report_count + 100)
+    await relay.wait_for_reports(100)
     assert (repeated_indexes, await relay.draw_pad(0), await relay.draw_pad(1)) == ([], None, None)
     assert "max_key_age_s=600" in await relay.wait_for_problem("restart_wait")
     start_key_stream(device, len(delivered_indexes))  # The earlier key has reached its maximum age.
@@ -583,7 +481,7 @@ async def test_every_delivered_byte_is_in_one_total(standard_network, relay, mon
     async def are_totals_complete():
         stocks = await read_stocks()
         counted_bytes = sum(stock.expired_bytes + stock.discarded_bytes + stock.buffered_bytes for stock in stocks)
-        is_full = all(stock.buffered_bytes > standard.PAD_MARGIN_FACTOR * PAD_BYTES for stock in stocks)
+        is_full = all(stock.buffered_bytes > PAD_MARGIN_FACTOR * PAD_BYTES for stock in stocks)
         return is_full and counted_bytes + 2 * PAD_BYTES == sum(delivered_sizes)
 
     async def has_lost_a_pad():
@@ -597,7 +495,7 @@ async def test_every_delivered_byte_is_in_one_total(standard_network, relay, mon
     assert not await has_lost_a_pad()
     if cause == "session":
         for key_client in relay.clients.values():
-            key_client.start_session()
+            key_client.start_session(1, DrawSummary())
     elif cause == "restart":
         await relay.start_clients(standard_network)
     else:

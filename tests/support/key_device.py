@@ -9,11 +9,14 @@ from contextlib import asynccontextmanager
 from aiohttp import web
 
 from padsum.config.keys import KeyDevice
-from padsum.transport.tls import Address, create_server_context
+from padsum.transport.tls import Address, create_server_context, get_peer_identity
 
 
 class MockDevice:
-    """Its pools are always full. `intercept(call, request)` may return a response that replaces the normal one."""
+    """`intercept(call, request)` may return a response that replaces the normal one.
+
+    Its pools are always full, unless `find_pool(sender_id, recipient_id)` returns a key of `stored_counts`.
+    """
 
     def __init__(self):
         self.status = {
@@ -28,6 +31,10 @@ class MockDevice:
         self.intercept = lambda call, request: None
         self.accepts_request = lambda number, size: True
         self.keeps_fetched_keys = False
+        self.find_pool = lambda sender_id, recipient_id: None
+        self.stored_counts = Counter()
+        # By sender ID and recipient ID.
+        self.delivered_bytes = Counter()
         self.copies = {}
         self.call_counts = Counter()
         self.paths = set()
@@ -39,11 +46,21 @@ class MockDevice:
         message = await request.json() if request.method == "POST" else None
         if (response := self.intercept(call, request)) is not None:
             return response
+        peer_number = request.path.split("/")[-2].rpartition("-")[2]
+        ends = (
+            get_peer_identity(request.get_extra_info("peercert")).node_id,
+            int(peer_number) if peer_number.isdecimal() else None,
+        )
+        pool = self.find_pool(*ends)
         if call == "status":
-            return web.json_response(self.status)
+            return web.json_response(self.status | ({"stored_key_count": self.stored_counts[pool]} if pool else {}))
         if call == "enc_keys":
             if not self.accepts_request(message["number"], message["size"]):
                 return web.json_response({"message": "not supported"}, status=400)
+            if pool and self.stored_counts[pool] < message["number"]:
+                return web.json_response({"message": "not enough key"}, status=503)
+            self.stored_counts[pool] -= message["number"]
+            self.delivered_bytes[ends] += 32 * message["number"]
             keys = {self.generate_id(): self.generate_key() for _ in range(message["number"])}
             self.copies |= keys
         else:

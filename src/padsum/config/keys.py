@@ -12,6 +12,8 @@ from padsum.errors import ConfigError
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity, Trunk
 
 MAX_TRUNK_COUNT = 1024
+# With `drain_pools`, a pool supplies key only within this part of `lifetime_s` after it was last seen empty.
+DRAINED_AGE_FRACTION = 1 / 3
 
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
@@ -88,6 +90,13 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_key_age_s: Annotated[float, Meta(ge=0)] | None = None
     # True if a person has stated a `max_key_age_s` that equals the default which releases up to 0.4.0 stored.
     key_age_is_confirmed: bool | None = None
+    # Replaces `max_key_age_s` and the wait after a start: the site keeps emptying each pool, which bounds the age of
+    # later key. It is off because that holds only for a dedicated pool whose device reports its true stock, buffers no
+    # key upstream, and discards its store on a restore; turn it on if the vendor confirms all three
+    # (journal/decisions/declared-key-facts.md).
+    drain_pools: bool | None = None
+    # Of the key that enters this hospital's links through the device, whichever end draws it.
+    draw_limit_bytes_per_s: Rate | None = None
     # The device's PKI. The default is the hospital's own credentials.
     ca_path: Path | None = None
     certificate_path: Path | None = None
@@ -96,6 +105,12 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.max_key_age_s is not None and self.max_key_age_s >= self.lifetime_s:
             raise ValueError(f"max_key_age_s={self.max_key_age_s} must be below lifetime_s={self.lifetime_s}")
+        if not self.standard_only and (self.drain_pools or self.draw_limit_bytes_per_s):
+            raise ValueError("drain_pools and draw_limit_bytes_per_s need standard_only = true")
+        if self.drain_pools and self.max_key_age_s is not None:
+            raise ValueError(f"drain_pools = true replaces max_key_age_s={self.max_key_age_s:g}: remove one of them")
+        if self.drain_pools and self.draw_limit_bytes_per_s:
+            raise ValueError("drain_pools = true takes all of the device's key, so it excludes draw_limit_bytes_per_s")
         if (self.certificate_path is None) != (self.key_path is None):
             raise ValueError(
                 f"certificate_path={self.certificate_path} and key_path={self.key_path} must be set together"
@@ -105,10 +120,13 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         """Return the age that a key counts as on delivery. A server with padsum's extensions reports true lifetimes."""
         if not self.standard_only:
             return 0.0
+        if self.drain_pools:
+            return DRAINED_AGE_FRACTION * self.lifetime_s
         if self.max_key_age_s is None:
             raise ConfigError(
                 f'the key device at "{self.address}" needs max_key_age_s: the age in seconds of the oldest key that it '
-                "delivers. padsum cannot measure it, so ask the vendor"
+                "delivers. padsum cannot measure it, so ask the vendor. For a pool that only padsum uses, see "
+                "drain_pools"
             )
         return self.max_key_age_s
 

@@ -8,10 +8,12 @@ from msgspec import Struct
 
 from padsum.clock import get_monotonic_time
 from padsum.formatting import format_ids, format_names, replace_control_characters
-from padsum.protocol.key_messages import KeyForward, KeyProblem, KeyProblemCause, KeyReport
+from padsum.protocol.key_messages import BufferDemands, KeyForward, KeyProblem, KeyProblemCause, KeyReport
 
 # One frame per recipient and interval replaces one frame per link.
 FORWARD_INTERVAL_S = 0.05
+# Unchanged demands are repeated at this interval, since a message may be lost.
+DEMAND_INTERVAL_S = 1.0
 # A hospital repeats its problems every 2 s.
 MAX_PROBLEM_AGE_S = 10.0
 MAX_LISTED_LINK_COUNT = 1000
@@ -21,6 +23,7 @@ _DESCRIPTIONS = {
     KeyProblemCause.ERROR_REPLIES: "replies with errors",
     KeyProblemCause.DEVICE_LIMITS: "cannot supply the rounds within its limits",
     KeyProblemCause.REPEATED_DELIVERY: "delivers key more than once",
+    KeyProblemCause.SHARED_POOL: "serves several links from one undeclared pool",
     KeyProblemCause.RESTART_WAIT: "may still hold key from before a hospital's start",
     KeyProblemCause.HEALTH_TEST: "delivers key that fails the health tests",
     KeyProblemCause.STORAGE: "delivers key whose IDs the hospital cannot record",
@@ -43,16 +46,17 @@ class KeySourceProblem(Struct, frozen=True):
 class KeyRelay:
     """`send` drops a message for a hospital without a session. The key clients repeat what is lost."""
 
-    def __init__(self, send: Callable[[int, KeyForward], object], get_pad_bytes: Callable[[], int]) -> None:
+    def __init__(self, send: Callable[[int, KeyForward], object], get_demands: Callable[[int], BufferDemands]) -> None:
         self._send = send
-        self._get_pad_bytes = get_pad_bytes
+        self._get_demands = get_demands
+        self._sent_demands: dict[int, tuple[BufferDemands, float]] = {}
         self._pending: defaultdict[int, list[tuple[int, bytes]]] = defaultdict(list)
         self._problems: dict[int, tuple[float, tuple[KeyProblem, ...]]] = {}
 
     def handle_report(self, hospital_id: int, report: KeyReport) -> None:
         if not self._pending:
             asyncio.get_running_loop().call_later(FORWARD_INTERVAL_S, self._forward_payloads)
-        # Every report gets a reply, which carries the pad size.
+        # Every report gets a reply, which shows that the session works.
         self._pending.setdefault(hospital_id, [])
         for peer_id, payload in report.payloads.items():
             self._pending[peer_id].append((hospital_id, payload))
@@ -76,9 +80,18 @@ class KeyRelay:
 
     def _forward_payloads(self) -> None:
         pending, self._pending = self._pending, defaultdict(list)
-        pad_bytes = self._get_pad_bytes()
         for hospital_id, payloads in pending.items():
-            self._send(hospital_id, KeyForward(payloads, pad_bytes))
+            self._send(hospital_id, KeyForward(payloads, self._poll_demands(hospital_id)))
+
+    def _poll_demands(self, hospital_id: int) -> BufferDemands | None:
+        if hospital_id not in self._problems:
+            return None  # Only a hospital that has reported is known to exist.
+        demands, now = self._get_demands(hospital_id), get_monotonic_time()
+        sent_demands, sent_at = self._sent_demands.get(hospital_id, (None, now))
+        if demands == sent_demands and now < sent_at + DEMAND_INTERVAL_S:
+            return None
+        self._sent_demands[hospital_id] = demands, now
+        return demands
 
 
 def _order_link(hospital_id: int, peer_id: int) -> tuple[int, int]:

@@ -28,6 +28,7 @@ from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, KeySer
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
+from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.scheduling.stock import LinkStock
 from padsum.transport.tls import Credentials
@@ -78,6 +79,9 @@ class KeyClient:
         self._sources_by_peer: dict[int, KeySource] = {}
         self._peer_ids_by_source: dict[KeySource, list[int]] = {}
         self._buffered_links: dict[int, BufferedLink] = {}
+        self._draw_limit_bytes_per_s: float | None = None
+        self._term: int | None = None
+        self._draws = DrawSummary()
         self._forwarded_at = math.inf
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
         self._totals_file = KeyTotalsFile(data_directory)
@@ -93,6 +97,8 @@ class KeyClient:
         self._roster = roster
         groups = self._settings.group_links(self._hospital_id, peer_ids)
         self._set_links({self._find_or_create_source(device, ids[0]): ids for device, ids in groups})
+        draw_limit = sum(device.draw_limit_bytes_per_s or math.inf for device, _ in groups)
+        self._draw_limit_bytes_per_s = draw_limit if 0 < draw_limit < math.inf else None
         self._push_roster()
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
@@ -128,18 +134,23 @@ class KeyClient:
                         had_problems = bool(problems)
             await asyncio.sleep(self._get_poll_interval())
 
-    def start_session(self) -> None:
-        """Call before the first plan of each session with a leader, so that no pad comes from key that predates it.
+    def start_session(self, term: int, planned_draws: DrawSummary) -> None:
+        """Call before the first plan of each session, with the rounds that its leader has planned for this hospital.
 
-        A process that is resumed from a snapshot cannot continue a session that an earlier run has continued.
+        Unless this process has drawn for exactly those, another run from a snapshot of its memory may have used the
+        buffered key, which is then destroyed (journal/bugs/reconnecting-site.md).
         """
+        is_continued, self._term, self._draws = (term, planned_draws) == (self._term, self._draws), term, planned_draws
+        if is_continued:
+            self._handle_message_loss()
+            return
         for _, source in self._sources:
             if isinstance(source, StandardSource):
                 source.start_session()
 
     def handle_forward(self, message: KeyForward) -> None:
         """Take the leader's reply to the reports."""
-        self._demand.pad_bytes = min(message.pad_bytes, MAX_BUFFER_BYTES)
+        self._demand.buffers = message.demands or self._demand.buffers
         now = get_monotonic_time()
         self._check_leader_silence(now)
         self._forwarded_at = now
@@ -169,6 +180,7 @@ class KeyClient:
 
         A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that.
         """
+        self._draws = self._draws.add_round(round_id)
         requests = [
             source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash)
             for source, group in self._group_peers(peer_ids).items()
@@ -221,6 +233,7 @@ class KeyClient:
             self._totals.unused_bytes - buffered_bytes,
             buffered_bytes,
             group_bytes,
+            self._draw_limit_bytes_per_s,
         )
 
     async def close(self) -> None:
@@ -288,7 +301,7 @@ class KeyClient:
         if device.standard_only:
             # The federation's own key servers deliver each key once, even across their restarts.
             guard = (
-                RepeatGuard(device.require_key_age_s(), device.lifetime_s)
+                RepeatGuard(0.0 if device.drain_pools else device.require_key_age_s(), device.lifetime_s)
                 if device in self._settings.devices
                 else RepeatGuard()
             )

@@ -3,7 +3,6 @@
 import asyncio
 import copy
 import itertools
-import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote
@@ -24,16 +23,20 @@ from padsum.keys.etsi import (
     KeyRequest,
     parse_key_ids,
 )
+from padsum.keys.health import MIN_BIAS_TEST_BYTES
 from padsum.keys.request_limits import RequestLimits
 from padsum.keys.wire import MIN_KEY_BYTES, zero_buffer, zero_buffers
-from padsum.protocol.key_messages import KeyProblemCause
+from padsum.protocol.key_messages import BufferDemand, KeyProblemCause
 
 Message = TypeVar("Message")
 
 MAX_STATUS_BYTES = 64 << 10
 MAX_REQUESTED_KEY_BYTES = 64 << 10
-# A pad wastes the rest of its last key, so a key is at most this fraction of a pad.
-MIN_KEYS_PER_PAD = 64
+# A pad wastes the rest of its last key, so the smallest pad has TARGET_KEYS_PER_PAD. It has fewer, down to
+# MIN_KEYS_PER_PAD, only where the largest pad would have more than MAX_KEYS_PER_PAD, which cost requests and IDs.
+TARGET_KEYS_PER_PAD = 64
+MIN_KEYS_PER_PAD = 8
+MAX_KEYS_PER_PAD = 4096
 # The delay before a retry doubles from the first to the maximum.
 FIRST_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
@@ -63,10 +66,14 @@ def get_call_path(device: KeyDevice, peer_id: int, call: str) -> str:
     return f"{STANDARD_PREFIX}/{quote(device.get_peer_sae_id(peer_id), safe='')}/{call}"
 
 
-def choose_key_bytes(status: DeviceStatus, pad_bytes: int) -> int:
+def choose_key_bytes(status: DeviceStatus, demand: BufferDemand) -> int:
     """Return a multiple of the default size if possible: many devices spend a whole stored key on a shorter one."""
     unit_bytes = max(status.key_size // 8, 1)
-    max_bytes = min(pad_bytes // MIN_KEYS_PER_PAD, status.capacity_bytes // 2, MAX_REQUESTED_KEY_BYTES)
+    tolerated_bytes = max(demand.min_pad_bytes, MIN_BIAS_TEST_BYTES) // MIN_KEYS_PER_PAD
+    key_bytes = max(
+        demand.min_pad_bytes // TARGET_KEYS_PER_PAD, min(demand.max_pad_bytes // MAX_KEYS_PER_PAD, tolerated_bytes)
+    )
+    max_bytes = min(key_bytes, status.capacity_bytes // 2, MAX_REQUESTED_KEY_BYTES)
     min_bytes = max(MIN_KEY_BYTES, -(-status.min_key_size // 8))
     return min(max(max_bytes // unit_bytes, -(-min_bytes // unit_bytes)) * unit_bytes, status.max_key_size // 8)
 
@@ -79,6 +86,8 @@ class DeviceApi:
         self.concurrency = 1
         # By peer ID: when `enc_keys` last returned a key.
         self.delivery_times: dict[int, float] = {}
+        # The links on which an empty pool explains the refusal of the last `enc_keys` request.
+        self.empty_peer_ids: set[int] = set()
         self._endpoint = endpoint
         self._problems = endpoint.problems
         self._device = device
@@ -104,24 +113,21 @@ class DeviceApi:
         return status
 
     async def reduce_requests(self, peer_id: int) -> bool:
-        """After a draw without keys, return whether to try again, with the smaller limits of the next status.
-
-        The standard has no status code for an empty pool, so a refusal counts only if the stock covers the request.
-        """
+        """After a draw without keys, return whether to try again, with the smaller limits of the next status."""
         if (request := self._refused_requests.pop(peer_id, None)) is None:
             return False
         status = await self.read_status(peer_id)
-        if status is None or 8 * status.stock_bytes < math.prod(request):
-            return False
-        return self._limits.record_refusal(peer_id, *request, status, get_monotonic_time())
+        return status is not None and self._limits.record_refusal(peer_id, *request, status, get_monotonic_time())
 
-    async def draw_keys(self, peer_id: int, key_count: int, key_bytes: int, limits: DeviceStatus) -> DrawnKeys | None:
+    async def draw_keys(
+        self, peer_id: int, key_count: int, key_bytes: int, limits: DeviceStatus, min_concurrency: int = 1
+    ) -> DrawnKeys | None:
         """Return up to `key_count` keys as a block from index 0, or None if the device delivers none."""
-        requested_at = get_monotonic_time()
+        requested_at, concurrency = get_monotonic_time(), max(self.concurrency, min_concurrency)
         keys: list[Key] = []
         try:
             while len(keys) < key_count:
-                starts = range(len(keys), key_count, limits.max_key_per_request)[: self.concurrency]
+                starts = range(len(keys), key_count, limits.max_key_per_request)[:concurrency]
                 numbers = [min(key_count - start, limits.max_key_per_request) for start in starts]
                 replies = await asyncio.gather(*(self._draw_once(peer_id, each, key_bytes, limits) for each in numbers))
                 keys += itertools.chain.from_iterable(replies)
@@ -162,7 +168,7 @@ class DeviceApi:
         """Draw and discard two keys. Return None if the link does not deliver them."""
         key_ids = set()
         for _ in range(2):
-            if not (keys := await self._draw_once(peer_id, 1, choose_key_bytes(limits, 0), limits)):
+            if not (keys := await self._draw_once(peer_id, 1, choose_key_bytes(limits, BufferDemand()), limits)):
                 return None
             _destroy_keys(keys)
             key_ids.add(keys[0].key_ID.lower())
@@ -185,9 +191,15 @@ class DeviceApi:
     async def _draw_once(self, peer_id: int, number: int, key_bytes: int, limits: DeviceStatus) -> list[Key]:
         request = KeyRequest(number=number, size=8 * key_bytes)
         max_reply_bytes = _get_max_reply_bytes(number, limits)
-        reply = await self._send_request(peer_id, "enc_keys", request, max_reply_bytes, ATTEMPT_COUNT)
         self._refused_requests.pop(peer_id, None)
-        if reply is not None and reply.status not in (200, 401, 429):
+        self.empty_peer_ids.discard(peer_id)
+        try:
+            reply = await self._send_request(peer_id, "enc_keys", request, max_reply_bytes, ATTEMPT_COUNT)
+        except _EmptyPoolError:
+            self.empty_peer_ids.add(peer_id)
+            self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, "enc_keys")
+            return []
+        if _is_refusal(reply):
             self._refused_requests[peer_id] = number, 8 * key_bytes
         if keys := self._decode_keys(peer_id, "enc_keys", reply, 1, number):
             self.delivery_times[peer_id] = get_monotonic_time()
@@ -223,12 +235,23 @@ class DeviceApi:
             status = None if reply is None else reply.status
             if status == 429 and get_monotonic_time() < started_at + RATE_LIMIT_TIMEOUT_S:
                 continue  # The endpoint delays the next request.
+            if isinstance(message, KeyRequest) and _is_refusal(reply) and await self._lacks_stock(peer_id, message):
+                raise _EmptyPoolError
             attempt_count -= 1
             is_transient = status is None or status >= 500 or get_monotonic_time() < arrival_deadline
             if status == 200 or not is_transient or not attempt_count:
                 return reply
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _lacks_stock(self, peer_id: int, request: KeyRequest) -> bool:
+        """The standard has no status code for an empty pool, so the stock after a refusal decides."""
+        reply = await self._send_request(peer_id, "status", None, MAX_STATUS_BYTES, 1)
+        try:
+            status = _decode_status(reply.body) if reply is not None and reply.status == 200 else None
+        except _DECODE_ERRORS:
+            return False
+        return status is not None and 8 * status.stock_bytes < (request.number or 0) * (request.size or 0)
 
     def _decode_keys(self, peer_id: int, call: str, reply: Reply | None, min_count: int, max_count: int) -> list[Key]:
         if (container := self._decode_reply(peer_id, call, reply, _decode_keys)) is None:
@@ -261,6 +284,14 @@ class DeviceApi:
             zero_buffer(reply.body)
         self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, peer_id, call)
         return None
+
+
+class _EmptyPoolError(Exception):
+    pass
+
+
+def _is_refusal(reply: Reply | None) -> bool:
+    return reply is not None and reply.status not in (200, 401, 429)
 
 
 def _get_max_reply_bytes(key_count: int, limits: DeviceStatus) -> int:

@@ -25,7 +25,7 @@ from padsum.keys.seen_ids import MAX_SEGMENT_COUNT, SEGMENT_ID_COUNT, WRITE_INTE
 from padsum.keys.tls import DeviceContexts
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.task import Task
-from padsum.protocol.key_messages import KeyProblemCause
+from padsum.protocol.key_messages import BufferDemand, KeyProblemCause
 from padsum.scheduling.settings import RoundSettings
 
 MEASUREMENT_S = 2.0
@@ -96,7 +96,10 @@ def find_tightest_limit(
     device: KeyDevice, statuses: dict[int, DeviceStatus], rates: list[float], requests_per_s: float, pad_bytes: int
 ) -> Limit:
     """A round takes one pad in each direction of each link. `rates` has the bytes/s of the pools that showed one."""
-    key_counts = {peer_id: -(-pad_bytes // choose_key_bytes(status, pad_bytes)) for peer_id, status in statuses.items()}
+    key_counts = {
+        peer_id: -(-pad_bytes // choose_key_bytes(status, BufferDemand(pad_bytes)))
+        for peer_id, status in statuses.items()
+    }
     request_count = 2 * sum(-(-count // statuses[peer_id].max_key_per_request) for peer_id, count in key_counts.items())
     smallest = min(statuses.values(), key=lambda status: status.capacity_bytes)
     id_count, max_id_count = 2 * sum(key_counts.values()), MAX_SEGMENT_COUNT * SEGMENT_ID_COUNT
@@ -211,7 +214,7 @@ async def _check_device(
 async def _test_draw(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_bytes: int) -> DeviceStatus | None:
     """Draw and destroy one key as a hospital would. Return the limits that the device accepts, or None."""
     limits: DeviceStatus | None = status
-    while limits is not None and limits.stock_bytes >= (key_bytes := choose_key_bytes(limits, pad_bytes)):
+    while limits is not None and limits.stock_bytes >= (key_bytes := choose_key_bytes(limits, BufferDemand(pad_bytes))):
         if (drawn := await api.draw_keys(peer_id, 1, key_bytes, limits)) is not None:
             destroy_blocks([drawn.block])
             break
@@ -221,7 +224,9 @@ async def _test_draw(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_byt
 
 async def _test_empty_pool(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_bytes: int) -> bool:
     """Draw and destroy one key. Return whether the device generates key on request."""
-    if (drawn := await api.draw_keys(peer_id, 1, choose_key_bytes(status, pad_bytes), status)) is not None:
+    if (
+        drawn := await api.draw_keys(peer_id, 1, choose_key_bytes(status, BufferDemand(pad_bytes)), status)
+    ) is not None:
         destroy_blocks([drawn.block])
     return drawn is not None
 

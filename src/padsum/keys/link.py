@@ -95,6 +95,9 @@ class LinkState(Struct, frozen=True, array_like=True):
     peer_connection_count: int = 0
     # How long this end keeps a key after its request.
     lifetime_s: Annotated[float, Meta(ge=0)] = math.inf
+    # Under a draw limit: whether this end asks for a share of it, and the rate at which the other end may draw.
+    needs_grant: bool = False
+    granted_bytes_per_s: Annotated[float, Meta(ge=0)] = math.inf
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
@@ -142,6 +145,7 @@ class BufferedLink:
     def __init__(self, hospital_id: int, peer_id: int, lifetime_s: float, min_drawn_bytes: int = 0) -> None:
         self.is_accepting = True
         self.rate_bytes_per_s = 0.0
+        self.needs_grant, self.granted_bytes_per_s = False, math.inf
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
         self._hospital_id, self._peer_id = hospital_id, peer_id
@@ -168,6 +172,15 @@ class BufferedLink:
     def lifetime_s(self) -> float:
         """Key is usable only while both ends hold it, and their devices may state different ages."""
         return min(self._own_lifetime_s, self._peer.lifetime_s)
+
+    @property
+    def peer_state(self) -> LinkState:
+        return self._peer
+
+    @property
+    def peer_end_index(self) -> int:
+        """Changes whenever the peer is heard to have drawn key."""
+        return self._peer_end_index
 
     @property
     def has_failed_offer(self) -> bool:
@@ -323,6 +336,8 @@ class BufferedLink:
             self._connection_count,
             self._peer.connection_count,
             self._own_lifetime_s,
+            self.needs_grant,
+            self.granted_bytes_per_s,
         )
         offers, needs_reply = self._poll_offers(now)
         is_state_due = state != self._sent_state or now >= self._sent_at + HEARTBEAT_INTERVAL_S

@@ -23,6 +23,10 @@ class HiddenStock:
         self._key_count = 0
         self._empty_since, self._timeout_s = math.inf, FIRST_EMPTY_TIMEOUT_S
 
+    @property
+    def is_delivering(self) -> bool:
+        return self._key_count > 0
+
     def count_keys(self, status: DeviceStatus, estimator: RateEstimator, now: float) -> int:
         """Return how many keys to request although `status` has none."""
         if status.stock_bytes:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from padsum.keys.endpoint import Endpoint
 from padsum.masking.pad import Pad
+from padsum.protocol.key_messages import BufferDemands
 
 
 class Stock(NamedTuple):
@@ -28,7 +29,8 @@ class Demand:
     """What the coming rounds need of buffered links. The key client updates it, and its sources read it."""
 
     round_interval_s: float
-    pad_bytes: int = 0
+    # None until a leader has sent them.
+    buffers: BufferDemands | None = None
     min_lifetime_s: float = 0.0
     # For one direction of one link.
     max_buffer_bytes: int = 0

@@ -1,0 +1,49 @@
+"""What the leader knows about the key that hospitals with key devices draw ahead of the rounds."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+import msgspec
+import numpy as np
+
+from padsum.scheduling.network import Floats, Indexes
+
+
+class DrawSummary(msgspec.Struct, frozen=True, array_like=True):
+    """A set of rounds in which one hospital sends pads. IDs only grow, so no earlier round can replace a later one."""
+
+    round_count: int = 0
+    round_id_sum: int = 0
+
+    def add_round(self, round_id: int) -> "DrawSummary":
+        return DrawSummary(self.round_count + 1, (self.round_id_sum + round_id) % 2**64)
+
+
+class BufferTable:
+    def __init__(self) -> None:
+        # By sender: the largest pad that it buffers, and the peers for which it buffers only planned pads.
+        self._pad_bytes: dict[int, int] = {}
+        self._excepted_ids: dict[int, Collection[int]] = {}
+        # By hospital ID: the rounds that have listed it as a contributor.
+        self.planned_draws: defaultdict[int, DrawSummary] = defaultdict(DrawSummary)
+
+    @property
+    def max_pad_bytes(self) -> int:
+        return max(self._pad_bytes.values(), default=0)
+
+    def set_target(self, hospital_id: int, pad_bytes: int, excepted_ids: Collection[int]) -> None:
+        self._pad_bytes[hospital_id], self._excepted_ids[hospital_id] = pad_bytes, excepted_ids
+
+    def get_targets(self, hospital_id: int, peer_ids: Indexes) -> Floats | None:
+        """Return the stock that the hospital (row 0) and each peer (row 1) try to exceed. None: it buffers no key."""
+        if hospital_id not in self._pad_bytes:
+            return None
+        pairs = [(self._get_target(hospital_id, key), self._get_target(key, hospital_id)) for key in peer_ids.tolist()]
+        return np.array(pairs, np.float64).T
+
+    def record_plan(self, round_id: int, contributor_ids: Iterable[int]) -> None:
+        for hospital_id in contributor_ids:
+            self.planned_draws[hospital_id] = self.planned_draws[hospital_id].add_round(round_id)
+
+    def _get_target(self, sender_id: int, recipient_id: int) -> int:
+        return 0 if recipient_id in self._excepted_ids.get(sender_id, ()) else self._pad_bytes.get(sender_id, 0)
