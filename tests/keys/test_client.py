@@ -240,7 +240,6 @@ async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_
     await wait_until_async(lambda: draw(client, [0]))
 
 
-@pytest.mark.xfail(reason="any reply within the timeout counts as healthy", strict=True, raises=AssertionError)
 async def test_shard_that_is_much_slower_than_the_others_is_reported(network, monkeypatch):
     for name in ("MIN_TIMEOUT_S", "MAX_TIMEOUT_S"):
         monkeypatch.setattr(endpoint, name, 1000)
@@ -255,6 +254,30 @@ async def test_shard_that_is_much_slower_than_the_others_is_reported(network, mo
     monkeypatch.setattr(server, "_transfer_bytes", reply_late)
     await draw(client, [0, 7])
     assert [problem.source_name for problem in client.list_problems()] == [server.problems.source_name]
+
+
+async def test_stock_report_does_not_wait_for_a_slow_shard_and_omits_the_key_of_later_rounds(network, monkeypatch):
+    monkeypatch.setattr(endpoint, "MIN_TIMEOUT_S", 1000)
+    client, may_reply = network.create_client(5), asyncio.Event()
+    server = client._sources_by_peer[0].endpoint
+    transfer_bytes = server._transfer_bytes
+
+    async def reply_late(*arguments):
+        await may_reply.wait()
+        return await transfer_bytes(*arguments)
+
+    async def has_stock(expected_bytes):
+        stock = await client.get_stock([0, 7], 30)
+        return (stock.stock_bytes.tolist(), stock.latencies_s) == ([expected_bytes] * 2, {})
+
+    await wait_until_async(lambda: has_stock(1_000_000))
+    await draw(client, [0, 7], size_bytes=1000)
+    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
+    await client.get_stock([0, 7], 30)
+    stock = await client.get_stock([0, 7], 30)
+    assert (stock.stock_bytes.tolist(), list(stock.latencies_s)) == ([998_000, 999_000], [0, 1, 2])
+    may_reply.set()
+    await wait_until_async(lambda: has_stock(999_000))
 
 
 async def test_coordinator_cannot_act_as_a_key_server(network, start_silent_server, caplog):

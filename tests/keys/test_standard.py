@@ -444,7 +444,7 @@ async def test_server_that_replies_long_after_each_timeout_stays_omitted_and_rep
     key_client = network.create_client(5, devices=(device.settings,))
     server = key_client._sources_by_peer[0].endpoint
     await server._probe_task
-    for name in ("MAX_TIMEOUT_S", "PROBE_TIMEOUT_S", "LATE_REPLY_TIMEOUT_S"):
+    for name in ("MAX_TIMEOUT_S", "PROBE_TIMEOUT_S", "MAX_PROBE_TIMEOUT_S"):
         monkeypatch.setattr(endpoint, name, getattr(endpoint, name) / 200)
     monkeypatch.setattr(server, "_transfer_bytes", reply_after_ten_probes)
     assert await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is None
@@ -453,7 +453,6 @@ async def test_server_that_replies_long_after_each_timeout_stays_omitted_and_rep
     assert "unreachable" in [problem.cause for problem in key_client.list_problems()]
 
 
-@pytest.mark.xfail(reason="an overloaded server cannot be told from a hung one", strict=True, raises=AssertionError)
 async def test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds(device, network, monkeypatch):
     async def reply_late(*_):
         for _ in range(100):

@@ -20,6 +20,7 @@ MAX_LISTED_LINK_COUNT = 1000
 
 _DESCRIPTIONS = {
     KeyProblemCause.UNREACHABLE: "is unreachable",
+    KeyProblemCause.SLOW_REPLIES: "replies slowly",
     KeyProblemCause.ERROR_REPLIES: "replies with errors",
     KeyProblemCause.DEVICE_LIMITS: "cannot supply the rounds within its limits",
     KeyProblemCause.REPEATED_DELIVERY: "delivers key more than once",

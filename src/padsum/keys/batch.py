@@ -12,6 +12,7 @@ from padsum.keys.endpoint import MAX_TIMEOUT_S, MAX_TRANSFER_S, Endpoint, Reply,
 from padsum.keys.health import QUARANTINE_S, HealthTests
 from padsum.keys.link_failures import LinkFailures
 from padsum.keys.source import Stock
+from padsum.keys.stock_cache import StockCache
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
     KEY_ID_SIZE,
@@ -29,6 +30,7 @@ from padsum.keys.wire import (
 )
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import KeyProblemCause
+from padsum.scheduling.slow_links import SLOW_LATENCY_S
 
 # Larger draws are sent as consecutive requests, which bounds the temporary copies at both ends.
 TARGET_BATCH_BYTES = 2 << 20
@@ -40,7 +42,7 @@ RETEST_ROUND_ID = 0
 # A failed link is tested with a key of MIN_KEY_BYTES at this interval.
 FAILURE_TEST_INTERVAL_S = 0.5
 # An empty request follows this long after the last one. It keeps the socket open, and finds a lost route before a paced
-# round does. The shorter time applies while ended rounds are still to be voided.
+# round does. The shorter time applies while ended rounds are still to be voided, and while the server is slow.
 MAX_IDLE_S = 20.0
 MAX_VOID_DELAY_S = 3.0
 
@@ -61,7 +63,12 @@ class BatchSource:
         self._retest_task: asyncio.Task[None] | None = None
         self._requested_at = get_monotonic_time()
         self._failures = LinkFailures()
+        self._stock_cache = StockCache(endpoint, self.read_stock)
         self._failure_test_task: asyncio.Task[None] | None = None
+
+    @property
+    def latency_s(self) -> float:
+        return max(self.endpoint.latency_s, self._stock_cache.get_delay_s())
 
     async def draw_pads(
         self,
@@ -74,6 +81,7 @@ class BatchSource:
     ) -> dict[int, Pad]:
         if round_id not in self._drawn_round_ids:
             self._drawn_round_ids.append(round_id)
+        self._stock_cache.record_round(round_id, size_bytes)
         healthy_ids = [peer_id for peer_id in peer_ids if peer_id not in self._retest_times]
         pads = await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash)
         failed_ids = [peer_id for peer_id in healthy_ids if peer_id not in pads and peer_id not in self._retest_times]
@@ -81,6 +89,7 @@ class BatchSource:
         return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+        self._stock_cache.record_round(round_id, size_bytes)
         # A peer chooses its key ID, so a malformed one must cost only that peer's pad.
         peer_ids = [peer_id for peer_id, key_id in references.items() if len(key_id) == KEY_ID_SIZE]
         pads: dict[int, Pad] = {}
@@ -105,6 +114,10 @@ class BatchSource:
             self._void_round_ids.append(round_id)
 
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock | None:
+        return await self._stock_cache.get_stock(tuple(peer_ids), min_lifetime_s)
+
+    async def read_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock | None:
+        """Unlike `get_stock`, this waits for a slow server."""
         request = StockRequest(
             peer_ids=list(peer_ids), void_round_ids=self._take_void_round_ids(), min_lifetime_s=float(min_lifetime_s)
         )
@@ -132,9 +145,10 @@ class BatchSource:
 
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
-        if now >= self._requested_at + (MAX_VOID_DELAY_S if self._void_round_ids else MAX_IDLE_S):
+        is_awaited = self._void_round_ids or self.endpoint.latency_s > SLOW_LATENCY_S
+        if now >= self._requested_at + (MAX_VOID_DELAY_S if is_awaited else MAX_IDLE_S):
             self._requested_at = now
-            self.endpoint.start_task(self.get_stock((), 0.0))
+            self.endpoint.start_task(self.read_stock((), 0.0))
         peer_ids = [peer_id for peer_id, retest_at in self._retest_times.items() if now >= retest_at]
         if peer_ids and not is_task_running(self._retest_task):
             self._retest_times |= dict.fromkeys(peer_ids, now + QUARANTINE_S)
@@ -207,8 +221,13 @@ class BatchSource:
         self._requested_at = get_monotonic_time()
         max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), key_bytes)
         reply = await self.endpoint.send_request(
-            f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes, max_transfer_s
+            f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes, max_transfer_s, is_urgent=True
         )
+        if reply is not None and self.endpoint.latency_s > SLOW_LATENCY_S:
+            detail = f"a reply takes {self.endpoint.latency_s:.1f} s, so frequent rounds avoid these links if they can"
+            self._problems.report_problem(KeyProblemCause.SLOW_REPLIES, detail)
+        else:
+            self._problems.clear_problem(KeyProblemCause.SLOW_REPLIES)
         if reply is not None and reply.status != 200:
             self.endpoint.log_error_reply(reply)
             self._report_error(call, f"{call} returned status={reply.status}")

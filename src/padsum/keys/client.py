@@ -30,6 +30,7 @@ from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_C
 from padsum.protocol.roster import SignedRoster
 from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.capacity import INDEPENDENT_LINKS
+from padsum.scheduling.slow_links import SLOW_LATENCY_S
 from padsum.scheduling.stock import LinkStock
 from padsum.transport.tls import Credentials
 
@@ -234,6 +235,12 @@ class KeyClient:
             buffered_bytes,
             group_bytes,
             self._draw_limit_bytes_per_s,
+            {
+                peer_id: latency_s
+                for source, ids in self._peer_ids_by_source.items()
+                if (latency_s := source.latency_s) > SLOW_LATENCY_S
+                for peer_id in ids
+            },
         )
 
     async def close(self) -> None:

@@ -231,7 +231,8 @@ class DeviceApi:
         path = get_call_path(self._device, peer_id, call)
         started_at, delay_s = get_monotonic_time(), FIRST_RETRY_DELAY_S
         while True:
-            reply = await self._endpoint.send_request(path, body, max_reply_bytes)
+            # A timeout would lose delivered key, so only status calls decide quickly that the device has failed.
+            reply = await self._endpoint.send_request(path, body, max_reply_bytes, is_urgent=call == "status")
             status = None if reply is None else reply.status
             if status == 429 and get_monotonic_time() < started_at + RATE_LIMIT_TIMEOUT_S:
                 continue  # The endpoint delays the next request.

@@ -24,17 +24,18 @@ from padsum.transport.tls import Address
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 8
-# A caller waits for MIN_TIMEOUT_S plus twice the recent peak latency, up to MAX_TIMEOUT_S, plus the time in which a
-# server prepares the reply. That wait is repeated while bytes of the reply arrive, by default for MAX_TRANSFER_S.
+# A call waits for MAX_TIMEOUT_S, and an urgent one only for MIN_TIMEOUT_S plus twice the recent peak latency. Both add
+# the time in which a server prepares the reply. The wait is repeated while bytes arrive, by default for MAX_TRANSFER_S.
 MIN_TIMEOUT_S = 1.5
-MAX_TIMEOUT_S = 6.0
+MAX_TIMEOUT_S = 30.0
 MIN_SERVER_BYTES_PER_S = 2e6
 MAX_TRANSFER_S = 60.0
 LATENCY_HALF_LIFE_S = 30.0
-# A request outlives its caller's timeout by this long. Cancelling it would close its connection, and new TLS
-# handshakes would add load to a server that is already slow.
-LATE_REPLY_TIMEOUT_S = 5.0
+# Short probes, whose timeout grows within these bounds, find a server soon after its return.
 PROBE_TIMEOUT_S = 2.0
+MAX_PROBE_TIMEOUT_S = 6.0
+# The time of a larger reply measures the line, and not the server.
+MAX_LATENCY_SAMPLE_BYTES = 64 << 10
 # After status 429 its path, which names one call on one link, gets no request for Retry-After, within these bounds.
 MIN_RETRY_AFTER_S = 0.25
 MAX_RETRY_AFTER_S = 30.0
@@ -81,6 +82,8 @@ class Endpoint:
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
         self.is_reachable = True
+        # Of the last small reply.
+        self.latency_s, self._latency_sampled_at = 0.0, -math.inf
         # A device may fail to answer about one peer, so a probe without a reply moves on to the next path.
         self.probe_paths = deque([probe_path])
         self._session = aiohttp.ClientSession(
@@ -97,6 +100,7 @@ class Endpoint:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._is_unresponsive = False
         self._probe_task: asyncio.Task[None] | None = None
+        self._long_probe_task: asyncio.Task[Reply | None] | None = None
         self._peak_latency_s = MIN_TIMEOUT_S
         self._peak_latency_time = get_monotonic_time()
         # By path: the end of its pause after status 429.
@@ -109,9 +113,19 @@ class Endpoint:
         return get_monotonic_time() < max(self._retry_times.values(), default=-math.inf) + MAX_RETRY_AFTER_S
 
     async def send_request(
-        self, path: str, body: bytes | None, max_reply_bytes: int, max_transfer_s: float = MAX_TRANSFER_S
+        self,
+        path: str,
+        body: bytes | None,
+        max_reply_bytes: int,
+        max_transfer_s: float = MAX_TRANSFER_S,
+        *,
+        is_urgent: bool = False,
     ) -> Reply | None:
-        """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent."""
+        """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent.
+
+        A request outlives its caller's timeout. Its late reply gives the server's latency, and cancelling it would add
+        TLS handshakes to the load of a server that is already slow.
+        """
         while (delay_s := self._retry_times.get(path, -math.inf) - get_monotonic_time()) > 0:
             await asyncio.sleep(delay_s)
         async with self._slots:
@@ -119,9 +133,9 @@ class Endpoint:
             if self._is_unresponsive or self._session.closed:
                 self.start_probe()
                 return None
-            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now), MAX_TIMEOUT_S)
+            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now) if is_urgent else math.inf, MAX_TIMEOUT_S)
             timeout_s += max_reply_bytes / MIN_SERVER_BYTES_PER_S
-            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + LATE_REPLY_TIMEOUT_S
+            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + MAX_TIMEOUT_S
             task: asyncio.Task[Reply | None] = self.start_task(
                 self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
             )
@@ -141,7 +155,7 @@ class Endpoint:
                 raise
             if not task.done():
                 task.add_done_callback(_discard_reply)
-                asyncio.get_running_loop().call_later(LATE_REPLY_TIMEOUT_S, task.cancel)
+                asyncio.get_running_loop().call_later(now + MAX_TIMEOUT_S - get_monotonic_time(), task.cancel)
                 self._handle_timeout(get_monotonic_time() - now, transfer.poll_progress())
                 return None
             return None if task.cancelled() else task.result()
@@ -185,13 +199,16 @@ class Endpoint:
         self.problems.report_problem(KeyProblemCause.UNREACHABLE, detail)
 
     async def _probe_server(self) -> None:
-        timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_TIMEOUT_S + LATE_REPLY_TIMEOUT_S
+        timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_PROBE_TIMEOUT_S
         while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s, Transfer()) is None:
             self.probe_paths.rotate(-1)
             if not self._is_unresponsive:
                 return
             # Longer timeouts admit a handshake with an overloaded server.
-            timeout_s = min(timeout_s + 0.5, MAX_TIMEOUT_S)
+            timeout_s = min(timeout_s + 0.5, MAX_PROBE_TIMEOUT_S)
+            if not is_task_running(self._long_probe_task):
+                probe = self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, MAX_TIMEOUT_S, Transfer())
+                self._long_probe_task = self.start_task(probe)
 
     async def _await_reply(
         self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float, transfer: Transfer
@@ -203,6 +220,8 @@ class Endpoint:
         except TimeoutError:
             return None
         except (aiohttp.ClientError, OSError, ValueError) as error:
+            if sent_at < self._latency_sampled_at:
+                return None  # A later request has shown that the server works.
             # A refused or reset connection fails quickly, so it needs no circuit breaker. The text of a parser's
             # error can quote the reply, which may hold key.
             self._is_unresponsive = False
@@ -215,6 +234,9 @@ class Endpoint:
         self.problems.clear_problem(KeyProblemCause.UNREACHABLE)
         self._peak_latency_s = min(max(self._get_peak_latency(now), now - sent_at), MAX_TIMEOUT_S)
         self._peak_latency_time = now
+        # A reply that a later request has overtaken was held up by an outage that has ended.
+        if len(reply_body) <= MAX_LATENCY_SAMPLE_BYTES and sent_at >= self._latency_sampled_at:
+            self.latency_s, self._latency_sampled_at = now - sent_at, sent_at
         return Reply(status, reply_body, sent_at)
 
     async def _transfer_bytes(

@@ -42,6 +42,10 @@ class KeySource(Protocol):
     @property
     def endpoint(self) -> Endpoint: ...
 
+    @property
+    def latency_s(self) -> float:
+        """How long a round would wait for each of its calls."""
+
     async def draw_pads(
         self,
         round_id: int,

@@ -66,6 +66,10 @@ class StandardSource:
         self._polled_at = get_monotonic_time()
         self._undeclared_ids: set[int] = set()
 
+    @property
+    def latency_s(self) -> float:
+        return 0.0
+
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
         """Return the links to `peer_ids`, and destroy the key of all others."""
         for peer_id in self._peers.keys() - set(peer_ids):

@@ -18,6 +18,7 @@ ByteCount = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 
 class KeyProblemCause(StrEnum):
     UNREACHABLE = "unreachable"  # The key server or device does not reply.
+    SLOW_REPLIES = "slow_replies"  # Its replies would delay a round.
     ERROR_REPLIES = "error_replies"  # It replies with errors or malformed messages, also after retries.
     DEVICE_LIMITS = "device_limits"  # Its key sizes, key age or request rate cannot supply the rounds.
     REPEATED_DELIVERY = "repeated_delivery"  # It delivered one key ID twice.
