@@ -111,7 +111,7 @@ def test_link_device_takes_precedence_over_default_device():
     default_device = KeyDevice(address=Address("default", 1))
     link_device = KeyDevice(address=Address("link", 1), peer_ids=(3,), peer_sae_ids={3: "SAE_C"})
     settings = KeySettings(devices=(default_device, link_device))
-    assert settings.get_device(0, 3).get_peer_sae_id(3) == "SAE_C"
+    assert settings.get_device(0, 3) == link_device
     assert settings.get_device(0, 4) == default_device
     with pytest.raises(ValueError, match="no key source covers all links"):
         KeySettings(devices=(link_device,))

@@ -250,7 +250,7 @@ def check_new_federation(federation: Federation) -> None:
     devices_by_hospital = {key: listed_devices.get(key, ()) for key in range(federation.get_hospital_count())}
     for hospital_id, hospital in enumerate(federation.hospitals):
         if hospital.key_devices:
-            check_key_devices(hospital_id, devices_by_hospital, hub_count)
+            check_key_devices(hospital_id, devices_by_hospital, federation.key)
             check_device_lifetimes(hospital_id, hospital, rounds)
     for index, spec in enumerate(federation.coordinators):
         if spec.etcd_client_address is not None and not is_loopback(spec.etcd_client_address):

@@ -1,12 +1,15 @@
-"""Checks of the declared key devices: their key ages, and that both ends of a link have one."""
+"""Checks of the declared key devices: their key ages and SAE IDs, and that both ends of a link have one."""
 
+import itertools
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from padsum.config.keys import KeyDevice, find_device, list_linked_ids, list_provisioned_hubs
+from padsum.config.keys import KeyDevice, KeySupply, find_device, list_linked_ids, list_provisioned_hubs
 from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
 from padsum.errors import ConfigError
+from padsum.protocol.roster import Roster, SaeName
+from padsum.scheduling.capacity import SharedCapacity
 
 # Releases up to 0.4.0 stored this `max_key_age_s` for a device whose table stated none.
 FORMER_DEFAULT_KEY_AGE_S = 600.0
@@ -36,8 +39,24 @@ def confirm_key_ages(devices: Sequence[KeyDevice]) -> tuple[KeyDevice, ...]:
     )
 
 
+def add_sae_names(roster: Roster, hospital_id: int, devices: Sequence[KeyDevice]) -> Roster:
+    """Return `roster` with the SAE IDs of a new member. Two members that a third knows under one ID are refused."""
+    names = [SaeName(hospital_id, device.sae_id, device.peer_ids) for device in devices if device.sae_id]
+    if any(not name.peer_ids for name in names):
+        default_id = f"hospital-{hospital_id}"
+        names += [SaeName(hospital_id, default_id, device.peer_ids) for device in devices if not device.sae_id]
+    for name, other in itertools.product(names, roster.sae_names):
+        if name.sae_id == other.sae_id and other.hospital_id in roster.hospital_ids:
+            peer_ids = set(name.peer_ids or roster.hospital_ids).intersection(other.peer_ids or roster.hospital_ids)
+            if peer_ids - {hospital_id, other.hospital_id}:
+                raise ConfigError(
+                    f'hospital[{hospital_id}].key_device.sae_id = "{name.sae_id}" is that of hospital {other.hospital_id}'
+                )
+    return replace(roster, sae_names=(*roster.sae_names, *names))
+
+
 def check_key_devices(
-    hospital_id: int, devices_by_hospital: Mapping[int, Sequence[KeyDevice]], hub_count: int | None
+    hospital_id: int, devices_by_hospital: Mapping[int, Sequence[KeyDevice]], supply: KeySupply
 ) -> None:
     """Refuse a link of `hospital_id` with a real device at one end and a key server at the other: it shares no key.
 
@@ -48,12 +67,18 @@ def check_key_devices(
     for device in own_devices:
         if any(peer_id == hospital_id or peer_id not in devices_by_hospital for peer_id in device.peer_ids):
             raise ConfigError(f"{setting_name}.peer_ids = {list(device.peer_ids)}: expected the IDs of other hospitals")
-    hub_ids = list_provisioned_hubs(devices_by_hospital, hub_count)
+    hub_ids, groups = list_provisioned_hubs(devices_by_hospital, supply.hub_count), supply.capacity.list_groups([hospital_id])
     for peer_id in list_linked_ids(hospital_id, devices_by_hospital, hub_ids):
         if (peer_devices := devices_by_hospital[peer_id]) or own_devices:
             own_device, peer_device = find_device(own_devices, peer_id), find_device(peer_devices, hospital_id)
             _check_link_end(hospital_id, own_device, peer_id, peer_device)
             _check_link_end(peer_id, peer_device, hospital_id, own_device)
+            drains = [bool(device and device.drain_pools) for device in (own_device, peer_device)]
+            if any(drains) and (not all(drains) or any(group.contains_link(hospital_id, peer_id) for group in groups)):
+                raise ConfigError(
+                    f"{setting_name}: on the link to hospital {peer_id}, drain_pools must be set at both ends or at "
+                    "neither, and not under key.site_bytes_per_s or a [[key.trunk]]"
+                )
 
 
 def _check_link_end(hospital_id: int, device: KeyDevice | None, peer_id: int, peer_device: KeyDevice | None) -> None:

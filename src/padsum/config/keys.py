@@ -9,6 +9,7 @@ from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
 from padsum.errors import ConfigError
+from padsum.protocol.roster import Roster
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity, Trunk
 
 MAX_TRUNK_COUNT = 1024
@@ -18,6 +19,9 @@ DRAINED_AGE_FRACTION = 1 / 3
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
 Rate = Annotated[float, Meta(gt=0, le=1e10)]
+SaeId = Annotated[
+    str, Meta(pattern=r"^[!-~]([ -~]{0,254}[!-~])?\Z", description="1 to 256 ASCII characters, with no space at an end")
+]
 HubCount = Annotated[int, Meta(ge=1, le=65535)]
 # The end of a link whose hospital ID selects the link's key server.
 ShardEnd = Literal["lower_id", "higher_id"]
@@ -81,7 +85,9 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     address: Address
     peer_ids: tuple[NodeId, ...] = ()
-    # SAE ID of a peer, by its hospital ID. The default is "hospital-<ID>".
+    # This hospital's own SAE ID, which the roster passes to its peers.
+    sae_id: SaeId | None = None
+    # SAE ID of a peer, by its hospital ID. The default is the roster's, or else "hospital-<ID>".
     peer_sae_ids: dict[NodeId, str] = {}
     standard_only: bool = True
     # A standard-only device reports no lifetime. Its keys count as `max_key_age_s` old on delivery,
@@ -140,9 +146,6 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             f"lifetime_s={self.lifetime_s:g} minus max_key_age_s={self.max_key_age_s:g} does not exceed "
             f"min_lifetime_s={min_lifetime_s:g}, so no key outlives a round"
         )
-
-    def get_peer_sae_id(self, peer_id: int) -> str:
-        return self.peer_sae_ids.get(peer_id, f"hospital-{peer_id}")
 
 
 def find_device(devices: Iterable[KeyDevice], peer_id: int) -> KeyDevice | None:
@@ -207,6 +210,13 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             else:
                 group_ids.append(peer_id)
         return groups
+
+    def get_sae_ids(self, hospital_id: int, device: KeyDevice, peer_ids: Iterable[int], roster: Roster) -> dict[int, str]:
+        """Return the SAE ID under which `device` knows each peer."""
+        names = sorted(roster.sae_names if device in self.devices else (), key=lambda name: bool(name.peer_ids))
+        sae_ids = {name.hospital_id: name.sae_id for name in names if hospital_id in name.peer_ids or not name.peer_ids}
+        sae_ids |= device.peer_sae_ids
+        return {peer_id: sae_ids.get(peer_id, f"hospital-{peer_id}") for peer_id in peer_ids}
 
     def get_device_name(self, device: KeyDevice) -> str:
         names = (f"key-server-{shard.key_server_id}" for shard in self.shards if shard.address == device.address)

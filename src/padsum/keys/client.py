@@ -50,11 +50,11 @@ TARGET_REPORT_BYTES = 64 << 10
 MAX_BUFFER_BYTES = 512 << 20
 
 
-def create_endpoint(settings: KeySettings, device: KeyDevice, peer_id: int, context: ssl.SSLContext) -> Endpoint:
-    """`peer_id` is any peer whose link `device` serves."""
+def create_endpoint(settings: KeySettings, device: KeyDevice, sae_id: str, context: ssl.SSLContext) -> Endpoint:
+    """`sae_id` is that of any peer whose link `device` serves."""
     name = settings.get_device_name(device)
     if device.standard_only:
-        return Endpoint(name, device.address, context, get_call_path(device, peer_id, "status"))
+        return Endpoint(name, device.address, context, get_call_path(sae_id, "status"))
     return SocketEndpoint(name, device.address, context)
 
 
@@ -97,7 +97,11 @@ class KeyClient:
         """Use the links to `peer_ids`, connect to their servers, and send `roster` to those with an older one."""
         self._roster = roster
         groups = self._settings.group_links(self._hospital_id, peer_ids)
-        self._set_links({self._find_or_create_source(device, ids[0]): ids for device, ids in groups})
+        sae_ids_by_source = {}
+        for device, ids in groups:
+            sae_ids = self._settings.get_sae_ids(self._hospital_id, device, ids, roster.roster)
+            sae_ids_by_source[self._find_or_create_source(device, sae_ids[ids[0]])] = sae_ids
+        self._set_links(sae_ids_by_source)
         draw_limit = sum(device.draw_limit_bytes_per_s or math.inf for device, _ in groups)
         self._draw_limit_bytes_per_s = draw_limit if 0 < draw_limit < math.inf else None
         self._push_roster()
@@ -263,13 +267,13 @@ class KeyClient:
         is_filling = any(isinstance(source, StandardSource) and source.is_filling for _, source in self._sources)
         return POLL_INTERVAL_S / FILLING_POLL_FACTOR if is_filling else POLL_INTERVAL_S
 
-    def _set_links(self, peer_ids_by_source: dict[KeySource, list[int]]) -> None:
-        self._peer_ids_by_source = peer_ids_by_source
-        self._sources_by_peer = {peer_id: source for source, ids in peer_ids_by_source.items() for peer_id in ids}
+    def _set_links(self, sae_ids_by_source: dict[KeySource, dict[int, str]]) -> None:
+        self._peer_ids_by_source = {source: list(sae_ids) for source, sae_ids in sae_ids_by_source.items()}
+        self._sources_by_peer = {peer_id: source for source, ids in sae_ids_by_source.items() for peer_id in ids}
         self._buffered_links = {}
         for _, source in self._sources:
             if isinstance(source, StandardSource):
-                self._buffered_links |= source.set_peers(peer_ids_by_source.get(source, []))
+                self._buffered_links |= source.set_peers(sae_ids_by_source.get(source, {}))
         self._demand.max_buffer_bytes = MAX_BUFFER_BYTES // max(len(self._buffered_links), 1)
 
     def _build_payloads(self, now: float) -> list[dict[int, bytes]]:
@@ -299,11 +303,11 @@ class KeyClient:
             pads |= result
         return pads
 
-    def _find_or_create_source(self, device: KeyDevice, peer_id: int) -> KeySource:
+    def _find_or_create_source(self, device: KeyDevice, sae_id: str) -> KeySource:
         for known_device, known_source in self._sources:
             if known_device == device:
                 return known_source
-        endpoint = create_endpoint(self._settings, device, peer_id, self._contexts.get_context(device))
+        endpoint = create_endpoint(self._settings, device, sae_id, self._contexts.get_context(device))
         source: KeySource
         if device.standard_only:
             # The federation's own key servers deliver each key once, even across their restarts.

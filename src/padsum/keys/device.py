@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
@@ -62,8 +62,8 @@ class DrawnKeys(NamedTuple):
     key_id_texts: list[str]
 
 
-def get_call_path(device: KeyDevice, peer_id: int, call: str) -> str:
-    return f"{STANDARD_PREFIX}/{quote(device.get_peer_sae_id(peer_id), safe='')}/{call}"
+def get_call_path(sae_id: str, call: str) -> str:
+    return f"{STANDARD_PREFIX}/{quote(sae_id, safe='')}/{call}"
 
 
 def choose_key_bytes(status: DeviceStatus, demand: BufferDemand) -> int:
@@ -81,7 +81,7 @@ def choose_key_bytes(status: DeviceStatus, demand: BufferDemand) -> int:
 class DeviceApi:
     """A retry cannot reuse key: `enc_keys` returns new keys, and a key whose reply was lost is never used."""
 
-    def __init__(self, endpoint: Endpoint, device: KeyDevice) -> None:
+    def __init__(self, endpoint: Endpoint, sae_ids: Mapping[int, str]) -> None:
         # The requests that one call of this class has in flight.
         self.concurrency = 1
         # By peer ID: when `enc_keys` last returned a key.
@@ -90,7 +90,7 @@ class DeviceApi:
         self.empty_peer_ids: set[int] = set()
         self._endpoint = endpoint
         self._problems = endpoint.problems
-        self._device = device
+        self.sae_ids = sae_ids
         self._limits = RequestLimits()
         # By peer ID. The peer's keys may have any advertised size, whatever this end's requests are reduced to.
         self._advertised_limits: dict[int, DeviceStatus] = {}
@@ -228,7 +228,7 @@ class DeviceApi:
     ) -> Reply | None:
         """Return the last reply. Retry without a reply, on status 429 and 5xx, and on 4xx until `arrival_deadline`."""
         body = None if message is None else _encode(message)
-        path = get_call_path(self._device, peer_id, call)
+        path = get_call_path(self.sae_ids[peer_id], call)
         started_at, delay_s = get_monotonic_time(), FIRST_RETRY_DELAY_S
         while True:
             # A timeout would lose delivered key, so only status calls decide quickly that the device has failed.

@@ -140,14 +140,15 @@ def _estimate_pad_bytes(config: HospitalConfig, hospital_count: int) -> int:
 async def _check_source(
     config: HospitalConfig, contexts: DeviceContexts, device: KeyDevice, peer_ids: list[int], pad_bytes: int
 ) -> _SourceReport:
-    endpoint = create_endpoint(config.keys, device, peer_ids[0], contexts.get_context(device))
+    sae_ids = config.keys.get_sae_ids(config.hospital_id, device, peer_ids, read_latest_roster(config).roster)
+    endpoint = create_endpoint(config.keys, device, sae_ids[peer_ids[0]], contexts.get_context(device))
     min_lifetime_s = RoundSettings().stock_lifetime_s
     try:
         if device.standard_only:
-            report = await _check_device(endpoint, device, peer_ids, pad_bytes, min_lifetime_s)
+            report = await _check_device(endpoint, device, sae_ids, pad_bytes, min_lifetime_s)
         else:
             report = _SourceReport()
-            if (stock := await BatchSource(endpoint, HealthTests()).get_stock(peer_ids, min_lifetime_s)) is not None:
+            if (stock := await BatchSource(endpoint, HealthTests()).read_stock(peer_ids, min_lifetime_s)) is not None:
                 capacities = stock.stock_bytes.clip(stock.rates * (device.lifetime_s - min_lifetime_s))
                 links = zip(peer_ids, stock.stock_bytes.tolist(), capacities, strict=True)
                 report.stocks = {peer_id: stock_bytes for peer_id, stock_bytes, size in links if size >= pad_bytes}
@@ -165,14 +166,14 @@ async def _check_source(
 
 
 async def _check_device(
-    endpoint: Endpoint, device: KeyDevice, peer_ids: list[int], pad_bytes: int, min_lifetime_s: float
+    endpoint: Endpoint, device: KeyDevice, sae_ids: dict[int, str], pad_bytes: int, min_lifetime_s: float
 ) -> _SourceReport:
     report = _SourceReport(max_refill_s=device.remaining_lifetime_s - min_lifetime_s)
     if report.max_refill_s <= 0:
         report.notes.append(device.describe_short_lifetime(min_lifetime_s))
         return report
-    api = DeviceApi(endpoint, device)
-    first_statuses = await _read_statuses(api, peer_ids)
+    api = DeviceApi(endpoint, sae_ids)
+    first_statuses = await _read_statuses(api, list(sae_ids))
     if not first_statuses:
         return report
     requests_per_s, _ = await asyncio.gather(

@@ -55,7 +55,7 @@ class StandardSource:
         self.is_filling = False
         self._hospital_id = hospital_id
         self._problems = endpoint.problems
-        self._api = DeviceApi(endpoint, device)
+        self._api = DeviceApi(endpoint, {})
         self._device = device
         self._demand = demand
         self._totals = totals
@@ -70,19 +70,20 @@ class StandardSource:
     def latency_s(self) -> float:
         return 0.0
 
-    def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
-        """Return the links to `peer_ids`, and destroy the key of all others."""
-        for peer_id in self._peers.keys() - set(peer_ids):
+    def set_peers(self, sae_ids: Mapping[int, str]) -> dict[int, BufferedLink]:
+        """Return the links to the peers in `sae_ids`, and destroy the key of all others."""
+        self._api.sae_ids = sae_ids
+        for peer_id in self._peers.keys() - sae_ids.keys():
             peer = self._peers.pop(peer_id)
             peer.link.destroy_keys()
             for task in filter(None, (peer.draw_task, peer.fetch_task)):
                 task.cancel()
-        for peer_id in peer_ids:
+        for peer_id in sae_ids:
             if peer_id not in self._peers:
                 link = BufferedLink(self._hospital_id, peer_id, self._device.remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
                 self._peers[peer_id] = DevicePeer(peer_id, link, self._demand)
-        if peer_ids:
-            self.endpoint.probe_paths = deque(get_call_path(self._device, each, "status") for each in peer_ids)
+        if sae_ids:
+            self.endpoint.probe_paths = deque(get_call_path(sae_id, "status") for sae_id in sae_ids.values())
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
         return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 

@@ -14,7 +14,7 @@ from padsum.config.federation import (
     OperatorSpec,
     check_device_lifetimes,
 )
-from padsum.config.key_devices import check_key_devices, confirm_key_ages
+from padsum.config.key_devices import add_sae_names, check_key_devices, confirm_key_ages
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
@@ -68,6 +68,7 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
         stored_spec = replace(spec, key_devices=confirm_key_ages(spec.key_devices))
         authority.write_hospital_spec(transaction, hospital_id, stored_spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
+        roster = add_sae_names(roster, hospital_id, spec.key_devices)
         signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(f"hospital-{hospital_id}", keys))
         config = build_hospital_config(authority, signed_roster, hospital_id, stored_spec)
         _write_new_bundle(transaction, authority, config, keys, spec)
@@ -254,7 +255,7 @@ def names_hospital(reference: str, hospital_id: int, name: str) -> bool:
 def _check_links(authority: Authority, roster: Roster, hospital_id: int, spec: HospitalSpec) -> None:
     devices = {member_id: authority.read_hospital_spec(member_id).key_devices for member_id in roster.hospital_ids}
     try:
-        check_key_devices(hospital_id, devices | {hospital_id: spec.key_devices}, authority.federation.key.hub_count)
+        check_key_devices(hospital_id, devices | {hospital_id: spec.key_devices}, authority.federation.key)
     except ConfigError as error:
         raise ConfigError(
             f"{error}; the members' devices are listed in {authority.directory}, "

@@ -8,7 +8,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation, check_new_federation
-from padsum.config.key_devices import confirm_key_ages
+from padsum.config.key_devices import add_sae_names, confirm_key_ages
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.errors import ConfigError
 from padsum.learning.job import set_default_label_policy
@@ -83,6 +83,8 @@ def _write_bundles(transaction: Transaction, authority: Authority) -> None:
         for index in range(len(federation.coordinators))
     )
     roster = Roster(federation.name, 1, hospitals, coordinators, len(hospitals))
+    for hospital_id, spec in enumerate(federation.hospitals):
+        roster = add_sae_names(roster, hospital_id, spec.key_devices)
     roster = update_endpoints(roster, federation, range(len(federation.aggregators)))
     signed_roster = authority.sign_roster(transaction, roster)
     for name, keys in keys_by_name.items():

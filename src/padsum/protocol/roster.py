@@ -32,6 +32,14 @@ class Endpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {self.address, *self.former_addresses}
 
 
+class SaeName(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A hospital's SAE ID in the key network, on its links to `peer_ids`. Empty: on all links that no other names."""
+
+    hospital_id: int
+    sae_id: str
+    peer_ids: tuple[int, ...] = ()
+
+
 class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
 
@@ -50,6 +58,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True)
     endpoints: tuple[Endpoint, ...] = ()
     # Sorted. Only the key links with an end at one of these hospitals exist. None: all links do.
     hub_ids: tuple[int, ...] | None = None
+    sae_names: tuple[SaeName, ...] = ()
 
     def list_endpoints(self, role: str) -> list[Endpoint]:
         return [endpoint for endpoint in self.endpoints if endpoint.role == role]
