@@ -75,12 +75,12 @@ class MockDevice:
 
 
 @asynccontextmanager
-async def start_mock_device(credentials):
+async def start_mock_device(credentials, context=None):
     """Yield the device. Its `settings` are a KeyDevice for all links, whose key is generated at its draw."""
     device = MockDevice()
     runner = web.ServerRunner(web.Server(device.handle_request), shutdown_timeout=0.1)
     await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=create_server_context(credentials)).start()
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=context or create_server_context(credentials)).start()
     device.settings = KeyDevice(address=Address(*runner.addresses[0]), lifetime_s=900, max_key_age_s=0)
     try:
         yield device

@@ -20,6 +20,10 @@ def check_installation(
     interval_s: Annotated[
         int | None, typer.Option("--interval", min=0, max=86_400, help="And for rounds this many seconds apart.")
     ] = None,
+    key_test_code: Annotated[
+        str | None,
+        typer.Option("--key-test", metavar="CODE", help="Fetch the test keys that doctor drew at another hospital."),
+    ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the findings as JSON.")] = False,
 ) -> None:
     """Check certificates, disk, data, reachability and key links before a start. Exits with 1 if a check fails."""
@@ -31,8 +35,9 @@ def check_installation(
 
     import msgspec
 
-    from padsum.config.nodes import find_federation_directory, load_operator_config
+    from padsum.config.nodes import HospitalConfig, find_federation_directory, load_node_config, load_operator_config
     from padsum.errors import ConfigError
+    from padsum.keys.delivery_check import decode_test
     from padsum.launcher.cluster import list_daemon_names
     from padsum.operations.doctor import check_bundle, is_removed_bundle
 
@@ -46,10 +51,16 @@ def check_installation(
             operator = load_operator_config(directory)
             bundle_directories = [path for path in bundle_directories if not is_removed_bundle(path, operator.roster)]
             bundle_directories.append(operator.bundle_directory)
+    key_test = None if key_test_code is None else decode_test(key_test_code)
+    if key_test is not None:
+        if offline or bundle_directories != [directory]:
+            raise ConfigError(f"--key-test needs the bundle of hospital {key_test.recipient_id}, and no --offline")
+        load_node_config(directory, HospitalConfig)
     options = {"parameter_count": parameter_count, "round_interval_s": interval_s}
     workload: dict[str, float] = {key: value for key, value in options.items() if value is not None}
     with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:
-        results = executor.map(partial(check_bundle, is_offline=offline, workload=workload), bundle_directories)
+        check = partial(check_bundle, is_offline=offline, workload=workload, key_test=key_test)
+        results = executor.map(check, bundle_directories)
         findings = [finding for result in results for finding in result]
     counts = Counter(finding.severity for finding in findings)
     if as_json:

@@ -9,7 +9,6 @@ from padsum.config.keys import KeyDevice, KeySupply, find_device, list_linked_id
 from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
 from padsum.errors import ConfigError
 from padsum.protocol.roster import Roster, SaeName
-from padsum.scheduling.capacity import SharedCapacity
 
 # Releases up to 0.4.0 stored this `max_key_age_s` for a device whose table stated none.
 FORMER_DEFAULT_KEY_AGE_S = 600.0
@@ -67,7 +66,10 @@ def check_key_devices(
     for device in own_devices:
         if any(peer_id == hospital_id or peer_id not in devices_by_hospital for peer_id in device.peer_ids):
             raise ConfigError(f"{setting_name}.peer_ids = {list(device.peer_ids)}: expected the IDs of other hospitals")
-    hub_ids, groups = list_provisioned_hubs(devices_by_hospital, supply.hub_count), supply.capacity.list_groups([hospital_id])
+    hub_ids, groups = (
+        list_provisioned_hubs(devices_by_hospital, supply.hub_count),
+        supply.capacity.list_groups([hospital_id]),
+    )
     for peer_id in list_linked_ids(hospital_id, devices_by_hospital, hub_ids):
         if (peer_devices := devices_by_hospital[peer_id]) or own_devices:
             own_device, peer_device = find_device(own_devices, peer_id), find_device(peer_devices, hospital_id)

@@ -211,12 +211,19 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
                 group_ids.append(peer_id)
         return groups
 
-    def get_sae_ids(self, hospital_id: int, device: KeyDevice, peer_ids: Iterable[int], roster: Roster) -> dict[int, str]:
+    def get_sae_ids(
+        self, hospital_id: int, device: KeyDevice, peer_ids: Iterable[int], roster: Roster
+    ) -> dict[int, str]:
         """Return the SAE ID under which `device` knows each peer."""
         names = sorted(roster.sae_names if device in self.devices else (), key=lambda name: bool(name.peer_ids))
         sae_ids = {name.hospital_id: name.sae_id for name in names if hospital_id in name.peer_ids or not name.peer_ids}
         sae_ids |= device.peer_sae_ids
         return {peer_id: sae_ids.get(peer_id, f"hospital-{peer_id}") for peer_id in peer_ids}
+
+    def get_draw_limit(self, hospital_id: int, peer_ids: Iterable[int]) -> float | None:
+        """Return the limit on the key of all those links together, in bytes per second, if each device has one."""
+        limits = [device.draw_limit_bytes_per_s or 0.0 for device, _ in self.group_links(hospital_id, peer_ids)]
+        return sum(limits) if limits and all(limits) else None
 
     def get_device_name(self, device: KeyDevice) -> str:
         names = (f"key-server-{shard.key_server_id}" for shard in self.shards if shard.address == device.address)

@@ -102,8 +102,7 @@ class KeyClient:
             sae_ids = self._settings.get_sae_ids(self._hospital_id, device, ids, roster.roster)
             sae_ids_by_source[self._find_or_create_source(device, sae_ids[ids[0]])] = sae_ids
         self._set_links(sae_ids_by_source)
-        draw_limit = sum(device.draw_limit_bytes_per_s or math.inf for device, _ in groups)
-        self._draw_limit_bytes_per_s = draw_limit if 0 < draw_limit < math.inf else None
+        self._draw_limit_bytes_per_s = self._settings.get_draw_limit(self._hospital_id, self._sources_by_peer)
         self._push_roster()
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:

@@ -10,7 +10,6 @@ from urllib.parse import quote
 import msgspec
 
 from padsum.clock import get_monotonic_time
-from padsum.config.keys import KeyDevice
 from padsum.keys.buffer import Block
 from padsum.keys.endpoint import Endpoint, Reply
 from padsum.keys.etsi import (

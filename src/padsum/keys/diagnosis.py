@@ -1,14 +1,19 @@
 """The key check of `padsum doctor`: whether a hospital's links work, and whether its devices can sustain the job.
 
-It draws one key per device link. Status calls stand in for the delivering calls in measuring a request rate.
+It draws one key per device link, and more on a few links to find shared pools. Status calls stand in for the
+delivering calls in measuring a request rate.
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import statistics
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
+
+import numpy as np
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
@@ -21,11 +26,17 @@ from padsum.keys.device import DeviceApi, choose_key_bytes
 from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint
 from padsum.keys.etsi import DeviceStatus
 from padsum.keys.health import HealthTests
+from padsum.keys.job_sizes import create_sizer
+from padsum.keys.pool_probe import find_shared_pools, read_statuses
 from padsum.keys.seen_ids import MAX_SEGMENT_COUNT, SEGMENT_ID_COUNT, WRITE_INTERVAL_S
-from padsum.keys.tls import DeviceContexts
+from padsum.keys.tls import DeviceContexts, find_tls_mismatch
+from padsum.learning.job import create_vector_job
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.task import Task
 from padsum.protocol.key_messages import BufferDemand, KeyProblemCause
+from padsum.protocol.roster import Roster
+from padsum.scheduling.admission import build_empty_network, compute_paced_load, estimate_demand
+from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.settings import RoundSettings
 
 MEASUREMENT_S = 2.0
@@ -36,6 +47,8 @@ TYPICAL_MAX_HOLDER_COUNT = 64
 TYPICAL_SPARE_FRACTION = 0.1
 # Most rounds use the narrow field, whose pads have about this fraction of the wide size.
 NARROW_PAD_FRACTION = 0.55
+# The planner gets this lifetime, so that it also gives the time of a round whose key would expire.
+UNLIMITED_LIFETIME_S = 1e9
 
 Severity = Literal["ok", "warning", "failure"]
 
@@ -51,6 +64,10 @@ class Limit(NamedTuple):
 class _SourceReport:
     # The stock in bytes of each link that has or generates key.
     stocks: dict[int, int] = field(default_factory=dict)
+    # Of both directions together, for the links that show one.
+    rates: dict[int, float] = field(default_factory=dict)
+    # The peers of each pool that serves several links.
+    shared_pools: list[frozenset[int]] = field(default_factory=list)
     limit: Limit | None = None
     # The longest time for which buffered key stays usable.
     max_refill_s: float = math.inf
@@ -62,8 +79,8 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     roster = read_latest_roster(config).roster
     member_ids = roster.hospital_ids
     groups = config.keys.group_links(config.hospital_id, config.list_peer_ids(roster))
-    contexts, pad_bytes = DeviceContexts(config.credentials), _estimate_pad_bytes(config, len(member_ids))
-    reports = await asyncio.gather(*(_check_source(config, contexts, *group, pad_bytes) for group in groups))
+    pad_bytes = _estimate_pad_bytes(config, len(member_ids))
+    reports = await asyncio.gather(*(_check_source(config, *group, pad_bytes) for group in groups))
     stocks = [stock_bytes for report in reports for stock_bytes in report.stocks.values()]
     link_count = sum(len(peer_ids) for _, peer_ids in groups)
     details = [f"{len(stocks)} of {link_count} have key, median stock {statistics.median(stocks or [0]):,.0f} B"]
@@ -74,7 +91,20 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
         details.append(f"a round needs more links than collusion_threshold={config.policy.collusion_threshold}")
     elif len(stocks) < link_count:
         severity = "warning" if len(stocks) >= config.policy.min_participants - 1 else "failure"
-    if limits := [(report.limit, report.max_refill_s) for report in reports if report.limit is not None]:
+    rates = {peer_id: rate for report in reports for peer_id, rate in report.rates.items()}
+    capacity = config.keys.capacity
+    for pool_ids in (pool_ids for report in reports for pool_ids in report.shared_pools):
+        groups_of_site = capacity.list_groups([config.hospital_id])
+        if not any(all(group.contains_link(config.hospital_id, key) for key in pool_ids) for group in groups_of_site):
+            capacity, note = _declare_pool(capacity, roster, pool_ids, len(pool_ids) == link_count, rates)
+            severity = "warning" if severity == "ok" else severity
+            details.append(note)
+    limits = [(report.limit, report.max_refill_s) for report in reports if report.limit is not None]
+    draw_limit = config.keys.get_draw_limit(config.hospital_id, config.list_peer_ids(roster))
+    if stocks and (draw_limit or capacity != SharedCapacity()):
+        limit = _find_group_limit(config, roster, capacity, draw_limit, list(rates.values()), is_buffered=bool(limits))
+        limits += [] if limit is None else [(limit, min(report.max_refill_s for report in reports))]
+    if limits:
         interval_s, (limit, max_refill_s) = config.keys.round_interval_s, max(limits)
         load = f"{config.keys.parameter_count:,} parameters (pads of up to {format_bytes(pad_bytes)})"
         narrow_interval_s = NARROW_PAD_FRACTION * limit.interval_s
@@ -90,6 +120,48 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
             f"field), limited by {limit.description}"
         )
     return severity, "; ".join(details)
+
+
+def _declare_pool(
+    capacity: SharedCapacity, roster: Roster, pool_ids: frozenset[int], has_all_links: bool, rates: dict[int, float]
+) -> tuple[SharedCapacity, str]:
+    """Return `capacity` with the simplest group that explains an undeclared pool, and a note for the administrator."""
+    setting = "key.site_bytes_per_s" if has_all_links else "a [[key.trunk]]"
+    links = f"the links to {format_ids('hospital', pool_ids, MAX_LISTED_PEER_COUNT)}"
+    if not (rate := statistics.median([rates[key] / 2 for key in pool_ids & rates.keys()] or [0])):
+        return capacity, f"{links} share one undeclared pool, so the estimate may be far too short: declare {setting}"
+    if has_all_links:
+        capacity = SharedCapacity(rate, capacity.trunks)
+    else:
+        trunk = Trunk(tuple(roster.hospital_ids - pool_ids), tuple(pool_ids), rate)
+        capacity = SharedCapacity(capacity.site_bytes_per_s, (*capacity.trunks, trunk))
+    return capacity, f"{links} share one undeclared pool of about {format_bytes(rate)}/s: declare {setting}"
+
+
+def _find_group_limit(
+    config: HospitalConfig,
+    roster: Roster,
+    capacity: SharedCapacity,
+    draw_limit: float | None,
+    link_rates: list[float],
+    is_buffered: bool,
+) -> Limit | None:
+    """Plan a round of all hospitals. The other hospitals' links count as this one's median link."""
+    member_ids = sorted(roster.hospital_ids)
+    groups = capacity.list_groups(member_ids, {config.hospital_id: draw_limit} if draw_limit else None)
+    link_rate = statistics.median(link_rates or [max(group.bytes_per_s for group in groups)])
+    rates = np.full((len(member_ids), len(roster.hub_ids or member_ids)), link_rate)
+    network = build_empty_network(member_ids, rates, groups, UNLIMITED_LIFETIME_S)
+    sizer = create_sizer(create_vector_job(config.keys.parameter_count), config.policy, is_buffered)
+    if (demand := estimate_demand(network, config.policy, RoundSettings(interval_s=1), sizer, None)) is None:
+        return None
+    load = compute_paced_load(network, [demand])
+    rate = link_rate if load.group is None else load.group.bytes_per_s
+    updates_per_hour = 3600 * len(demand.key_demand.layout.contributor_ids) / demand.period_s
+    return Limit(
+        demand.period_s / NARROW_PAD_FRACTION,
+        f"{load.description} at {format_bytes(rate)}/s, which allows about {updates_per_hour:,.0f} updates per hour",
+    )
 
 
 def find_tightest_limit(
@@ -137,25 +209,37 @@ def _estimate_pad_bytes(config: HospitalConfig, hospital_count: int) -> int:
     return compute_pad_bytes(task, hospital_count, holder_count, max(stripe_count, 1))
 
 
-async def _check_source(
-    config: HospitalConfig, contexts: DeviceContexts, device: KeyDevice, peer_ids: list[int], pad_bytes: int
-) -> _SourceReport:
+@contextlib.asynccontextmanager
+async def open_device(
+    config: HospitalConfig, device: KeyDevice, peer_ids: list[int]
+) -> AsyncIterator[tuple[Endpoint, DeviceApi]]:
     sae_ids = config.keys.get_sae_ids(config.hospital_id, device, peer_ids, read_latest_roster(config).roster)
-    endpoint = create_endpoint(config.keys, device, sae_ids[peer_ids[0]], contexts.get_context(device))
-    min_lifetime_s = RoundSettings().stock_lifetime_s
+    context = DeviceContexts(config.credentials).get_context(device)
+    endpoint = create_endpoint(config.keys, device, sae_ids[peer_ids[0]], context)
     try:
+        yield endpoint, DeviceApi(endpoint, sae_ids)
+    finally:
+        await endpoint.close()
+
+
+async def _check_source(
+    config: HospitalConfig, device: KeyDevice, peer_ids: list[int], pad_bytes: int
+) -> _SourceReport:
+    min_lifetime_s = RoundSettings().stock_lifetime_s
+    async with open_device(config, device, peer_ids) as (endpoint, api):
         if device.standard_only:
-            report = await _check_device(endpoint, device, sae_ids, pad_bytes, min_lifetime_s)
+            report = await _check_device(endpoint, device, api, pad_bytes, min_lifetime_s)
         else:
-            report = _SourceReport()
+            report = _SourceReport(max_refill_s=device.lifetime_s - min_lifetime_s)
             if (stock := await BatchSource(endpoint, HealthTests()).read_stock(peer_ids, min_lifetime_s)) is not None:
+                report.rates = dict(zip(peer_ids, stock.rates.tolist(), strict=True))
                 capacities = stock.stock_bytes.clip(stock.rates * (device.lifetime_s - min_lifetime_s))
                 links = zip(peer_ids, stock.stock_bytes.tolist(), capacities, strict=True)
                 report.stocks = {peer_id: stock_bytes for peer_id, stock_bytes, size in links if size >= pad_bytes}
                 if any(0 < size < pad_bytes for size in capacities):
                     report.notes.append(f"key expires before a link holds a pad of {format_bytes(pad_bytes)}")
-    finally:
-        await endpoint.close()
+    if not endpoint.is_reachable and (mismatch := await find_tls_mismatch(config.credentials, device)):
+        report.notes.append(mismatch)
     if dead_ids := set(peer_ids) - report.stocks.keys():
         causes = report.notes + [problem.detail for problem in endpoint.problems.list_problems(dead_ids)]
         report.notes = [
@@ -166,14 +250,13 @@ async def _check_source(
 
 
 async def _check_device(
-    endpoint: Endpoint, device: KeyDevice, sae_ids: dict[int, str], pad_bytes: int, min_lifetime_s: float
+    endpoint: Endpoint, device: KeyDevice, api: DeviceApi, pad_bytes: int, min_lifetime_s: float
 ) -> _SourceReport:
     report = _SourceReport(max_refill_s=device.remaining_lifetime_s - min_lifetime_s)
     if report.max_refill_s <= 0:
         report.notes.append(device.describe_short_lifetime(min_lifetime_s))
         return report
-    api = DeviceApi(endpoint, sae_ids)
-    first_statuses = await _read_statuses(api, list(sae_ids))
+    first_statuses = await read_statuses(api, api.sae_ids)
     if not first_statuses:
         return report
     requests_per_s, _ = await asyncio.gather(
@@ -181,12 +264,12 @@ async def _check_device(
     )
     statuses: dict[int, DeviceStatus] = {}
     empty_statuses: dict[int, DeviceStatus] = {}
-    rates = []
-    for peer_id, (status, read_at) in (await _read_statuses(api, list(first_statuses))).items():
+    rates = {}
+    for peer_id, (status, read_at) in (await read_statuses(api, first_statuses)).items():
         first_status, first_read_at = first_statuses[peer_id]
         (statuses if status.stock_bytes or first_status.stock_bytes else empty_statuses)[peer_id] = status
         if status.stock_bytes > first_status.stock_bytes and not status.is_full:
-            rates.append((status.stock_bytes - first_status.stock_bytes) / (read_at - first_read_at))
+            rates[peer_id] = (status.stock_bytes - first_status.stock_bytes) / (read_at - first_read_at)
     results = await asyncio.gather(*(_test_empty_pool(api, *item, pad_bytes) for item in empty_statuses.items()))
     for (peer_id, status), has_key in zip(empty_statuses.items(), results, strict=True):
         endpoint.problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, "enc_keys")
@@ -204,9 +287,11 @@ async def _check_device(
                     f"only key_size={limits.key_size}"
                 )
     if statuses:
+        report.shared_pools = await find_shared_pools(api, list(statuses), rates)
         # Most pools show no growth if they are full or a running hospital drains them; the rest are then no evidence.
-        rates = rates if len(rates) >= 0.9 * len(statuses) else []
-        interval_s, description = find_tightest_limit(device, statuses, rates, requests_per_s, pad_bytes)
+        rates = rates if len(rates) >= 0.9 * len(statuses) else {}
+        report.rates = {peer_id: 2 * rate for peer_id, rate in rates.items()}
+        interval_s, description = find_tightest_limit(device, statuses, list(rates.values()), requests_per_s, pad_bytes)
         rate_limit = ", which replies with status 429" * endpoint.is_rate_limited
         report.limit = Limit(interval_s, f"{description} on {endpoint.problems.source_name}{rate_limit}")
     return report
@@ -230,16 +315,6 @@ async def _test_empty_pool(api: DeviceApi, peer_id: int, status: DeviceStatus, p
     ) is not None:
         destroy_blocks([drawn.block])
     return drawn is not None
-
-
-async def _read_statuses(api: DeviceApi, peer_ids: list[int]) -> dict[int, tuple[DeviceStatus, float]]:
-    """Return each link's status with the time of its arrival."""
-
-    async def read_status(peer_id: int) -> tuple[int, DeviceStatus | None, float]:
-        return peer_id, await api.read_status(peer_id), get_monotonic_time()
-
-    results = await asyncio.gather(*map(read_status, peer_ids))
-    return {peer_id: (status, read_at) for peer_id, status, read_at in results if status is not None}
 
 
 async def _measure_request_rate(api: DeviceApi, peer_ids: list[int]) -> float:

@@ -43,6 +43,7 @@ MAX_ERROR_BYTES = 4096
 ERROR_LOG_INTERVAL_S = 60.0
 # An idle connection is closed after this long. Firewalls and load balancers commonly drop one silently after 60 s.
 KEEPALIVE_TIMEOUT_S = 45.0
+HANDSHAKE_RESET_TEXT = "closed by the peer during the TLS handshake"
 
 
 class Reply(NamedTuple):
@@ -222,12 +223,9 @@ class Endpoint:
         except (aiohttp.ClientError, OSError, ValueError) as error:
             if sent_at < self._latency_sampled_at:
                 return None  # A later request has shown that the server works.
-            # A refused or reset connection fails quickly, so it needs no circuit breaker. The text of a parser's
-            # error can quote the reply, which may hold key.
+            # A refused or reset connection fails quickly, so it needs no circuit breaker.
             self._is_unresponsive = False
-            cause = error.__cause__ if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__ else error
-            is_safe = isinstance(cause, OSError | _ReplyTooLargeError)
-            self._report_unreachable(describe_error(cause) if is_safe else "no complete and valid HTTP reply")
+            self._report_unreachable(_describe_failure(error))
             return None
         now = get_monotonic_time()
         self._is_unresponsive, self.is_reachable = False, True
@@ -265,6 +263,21 @@ class Endpoint:
 
 class _ReplyTooLargeError(ValueError):
     pass
+
+
+def _describe_failure(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__:
+        return (
+            HANDSHAKE_RESET_TEXT
+            if isinstance(error.__cause__, ConnectionResetError)
+            else describe_error(error.__cause__)
+        )
+    # The text of a parser's error can quote the reply, which may hold key.
+    return (
+        describe_error(error)
+        if isinstance(error, OSError | _ReplyTooLargeError)
+        else "no complete and valid HTTP reply"
+    )
 
 
 async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytearray:

@@ -1,10 +1,17 @@
 """TLS contexts for key delivery."""
 
+import asyncio
+import contextlib
 import ssl
 
 from padsum.config.keys import KeyDevice
+from padsum.transport.connection import CONNECT_TIMEOUT_S
+from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.sessions import Session
 from padsum.transport.tls import Credentials, IdentityError, create_client_context, get_peer_identity
+
+# Under TLS 1.3, a server refuses the client's certificate only after the client's handshake has ended.
+REFUSAL_TIMEOUT_S = 1.0
 
 
 class _KeyServerSession(Session):
@@ -48,3 +55,41 @@ class DeviceContexts:
                 context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
             self._contexts[credentials] = context
         return self._contexts[credentials]
+
+
+async def find_tls_mismatch(credentials: Credentials, device: KeyDevice) -> str | None:
+    """Explain why a listening device gives no reply. No request crosses a connection with lowered requirements."""
+    context = DeviceContexts(credentials).get_context(device)
+    if (outcome := await _try_handshake(device, context)) is not None:
+        certificate_path = device.certificate_path or credentials.certificate_path
+        return None if outcome[1] else f"TLS mismatch: the server refuses the client certificate {certificate_path}"
+    min_version, context.minimum_version = context.minimum_version, ssl.TLSVersion.MINIMUM_SUPPORTED
+    context.set_ciphers("ALL:!aNULL:@SECLEVEL=0")
+    if (outcome := await _try_handshake(device, context)) is None:
+        return None
+    return (
+        f"TLS mismatch: the server offers at best {outcome[0]}, and padsum needs {min_version.name.replace('_', '.')}"
+    )
+
+
+async def _try_handshake(device: KeyDevice, context: ssl.SSLContext) -> tuple[str, bool] | None:
+    """Return the negotiated version and cipher, and whether the connection then stays open."""
+    host, port, proxy = device.address.host, device.address.port, find_proxy(device.address)
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            if proxy is None:
+                reader, writer = await asyncio.open_connection(host, port, ssl=context)
+            else:
+                tunnel = await open_tunnel(proxy, device.address, CONNECT_TIMEOUT_S)
+                reader, writer = await asyncio.open_connection(sock=tunnel, ssl=context, server_hostname=host)
+    except OSError:
+        return None
+    session, is_open = writer.get_extra_info("ssl_object"), False
+    description = f"{session.version()} with {session.cipher()[0]}" if session and session.cipher() else "an older TLS"
+    with contextlib.suppress(OSError):
+        try:
+            await asyncio.wait_for(reader.read(1), REFUSAL_TIMEOUT_S)
+        except TimeoutError:
+            is_open = True
+    writer.transport.abort()
+    return description, is_open

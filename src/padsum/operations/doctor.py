@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -32,9 +33,11 @@ from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.ledger_copies import check_copy_directory, open_ledger
+from padsum.keys.delivery_check import KeyTest, fetch_test_keys
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.client import OperatorClient
+from padsum.operations.key_checks import check_key_delivery, list_device_links
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
 from padsum.operations.renewal import RENEWED_DIRECTORY_NAME, check_credentials
@@ -74,11 +77,16 @@ def is_removed_bundle(bundle_directory: Path, roster: Roster) -> bool:
 
 
 def check_bundle(
-    bundle_directory: Path, *, is_offline: bool = False, workload: dict[str, float] | None = None
+    bundle_directory: Path,
+    *,
+    is_offline: bool = False,
+    workload: dict[str, float] | None = None,
+    key_test: KeyTest | None = None,
 ) -> list[Finding]:
     """Run every check that applies to the bundle's role. `is_offline` omits those that need other nodes.
 
-    `workload` overrides the `parameter_count` and `round_interval_s` that the key links must supply.
+    `workload` overrides the `parameter_count` and `round_interval_s` that the key links must supply. `key_test` has
+    the keys that `doctor` has drawn at the other end of a link.
     """
     proxy = None
     try:
@@ -127,10 +135,14 @@ def check_bundle(
     if can_connect and isinstance(config, OperatorConfig):
         run_check("etcd", lambda: asyncio.run(_check_etcd_versions(config)))
     if can_connect and isinstance(config, HospitalConfig):
+        if key_test is not None:
+            run_check("key delivery", lambda: asyncio.run(fetch_test_keys(config, key_test)))
         run_check(
             "key links",
             lambda: asyncio.run(check_key_links(replace(config, keys=replace(config.keys, **(workload or {}))))),
         )
+        for device, peer_ids in list_device_links(config) if key_test is None else ():
+            run_check("key delivery", partial(check_key_delivery, config, device, peer_ids))
     return findings
 
 
