@@ -93,12 +93,15 @@ async def test_limiting_group_is_named(tmp_path, supply_fields, expected_severit
     assert (severity, expected_text in text) == (expected_severity, True), text
 
 
-@pytest.mark.parametrize("expected_text", ["offers at best TLSv1.2 with", "refuses the client certificate"])
+@pytest.mark.parametrize(
+    "expected_text", ["offers TLSv1.2 with ECDHE-ECDSA-AES256-SHA;", "refuses the client certificate"]
+)
 async def test_tls_mismatch_is_named(network, tmp_path, expected_text):
     credentials, fields = network.load_config("key-server-0").credentials, {}
     context = create_server_context(credentials)
     if "TLSv1.2" in expected_text:
-        context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers("ECDHE-ECDSA-AES256-SHA")
     else:
         authority, private_key = CertificateAuthority.create_self_signed("other"), generate_private_key()
         fields = {"certificate_path": tmp_path / "sae.pem", "key_path": tmp_path / "sae.key"}

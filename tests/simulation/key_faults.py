@@ -2,7 +2,7 @@
 
 import asyncio
 
-from padsum.keys.endpoint import MAX_TIMEOUT_S
+from padsum.keys.endpoint import MAX_PROBE_TIMEOUT_S
 from tests.simulation.keys import KeyClient
 
 
@@ -16,7 +16,7 @@ class FaultyKeyClient(KeyClient):
 
     async def _wait_for_network(self):
         if self._process.machine.has_hung_key_calls and not self._is_unresponsive:
-            await asyncio.sleep(MAX_TIMEOUT_S)
+            await asyncio.sleep(MAX_PROBE_TIMEOUT_S)
         self._is_unresponsive = self._process.machine.has_hung_key_calls
         await super()._wait_for_network()
 

@@ -49,7 +49,8 @@ def add_sae_names(roster: Roster, hospital_id: int, devices: Sequence[KeyDevice]
             peer_ids = set(name.peer_ids or roster.hospital_ids).intersection(other.peer_ids or roster.hospital_ids)
             if peer_ids - {hospital_id, other.hospital_id}:
                 raise ConfigError(
-                    f'hospital[{hospital_id}].key_device.sae_id = "{name.sae_id}" is that of hospital {other.hospital_id}'
+                    f'hospital[{hospital_id}].key_device.sae_id = "{name.sae_id}" is that of hospital '
+                    f"{other.hospital_id}"
                 )
     return replace(roster, sae_names=(*roster.sae_names, *names))
 

@@ -63,12 +63,13 @@ async def find_tls_mismatch(credentials: Credentials, device: KeyDevice) -> str 
     if (outcome := await _try_handshake(device, context)) is not None:
         certificate_path = device.certificate_path or credentials.certificate_path
         return None if outcome[1] else f"TLS mismatch: the server refuses the client certificate {certificate_path}"
-    min_version, context.minimum_version = context.minimum_version, ssl.TLSVersion.MINIMUM_SUPPORTED
+    context.minimum_version = ssl.TLSVersion.MINIMUM_SUPPORTED
     context.set_ciphers("ALL:!aNULL:@SECLEVEL=0")
     if (outcome := await _try_handshake(device, context)) is None:
         return None
     return (
-        f"TLS mismatch: the server offers at best {outcome[0]}, and padsum needs {min_version.name.replace('_', '.')}"
+        f"TLS mismatch: the server offers {outcome[0]}; padsum needs TLS 1.3, or TLS 1.2 with forward secrecy and "
+        "without SHA-1"
     )
 
 

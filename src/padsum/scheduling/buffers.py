@@ -34,6 +34,9 @@ class BufferTable:
     def set_target(self, hospital_id: int, pad_bytes: int, excepted_ids: Collection[int]) -> None:
         self._pad_bytes[hospital_id], self._excepted_ids[hospital_id] = pad_bytes, excepted_ids
 
+    def remove_target(self, hospital_id: int) -> None:
+        self._pad_bytes.pop(hospital_id, None)
+
     def get_targets(self, hospital_id: int, peer_ids: Indexes) -> Floats | None:
         """Return the stock that the hospital (row 0) and each peer (row 1) try to exceed. None: it buffers no key."""
         if hospital_id not in self._pad_bytes:

@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, CapacityGroup, SharedCapacity
-from padsum.scheduling.network import GroupIndex, Indexes, Mask, Network
+from padsum.scheduling.network import Floats, GroupIndex, Indexes, Network
 from padsum.scheduling.planner import LinkDemand
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
 
@@ -53,14 +53,16 @@ class GroupTable:
         sizes.pop(sender_id, None)
         return sizes
 
-    def select_grouped(self, hospital_id: int, peer_ids: Indexes) -> Mask:
-        """Return which of the hospital's links are in a group."""
-        if self._capacity.site_bytes_per_s is not None or hospital_id in self._draw_limits or not self.has_groups:
-            return np.full(len(peer_ids), self.has_groups)
-        grouped_ids = list(self._draw_limits)
+    def get_lowest_rates(self, hospital_id: int, peer_ids: Indexes) -> Floats:
+        """Return the lowest rate among the groups of each of the hospital's links. Without a group it is infinite."""
+        own_rate = min(self._capacity.site_bytes_per_s or math.inf, self._draw_limits.get(hospital_id, math.inf))
+        rates = np.full(len(peer_ids), own_rate, np.float64)
+        if self._draw_limits:
+            rates = np.minimum(rates, [self._draw_limits.get(key, math.inf) for key in peer_ids.tolist()])
         for trunk in self._capacity.trunks:
-            grouped_ids += trunk.side_b * (hospital_id in trunk.side_a) + trunk.side_a * (hospital_id in trunk.side_b)
-        return np.isin(peer_ids, grouped_ids)
+            far_ids = trunk.side_b * (hospital_id in trunk.side_a) + trunk.side_a * (hospital_id in trunk.side_b)
+            np.minimum(rates, trunk.bytes_per_s, out=rates, where=np.isin(peer_ids, far_ids))
+        return rates
 
     def record_report(self, group_bytes: Mapping[str, float], debits: Sequence[Mapping[str, float]]) -> None:
         """`debits` are those of the rounds that may have drawn their key before or after the sample."""

@@ -12,11 +12,13 @@ from numpy.typing import ArrayLike
 
 from padsum.errors import PadsumError
 from padsum.masking.layout import Layout
+from padsum.scheduling.buffers import BufferTable
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import Link, LinkStatus
 from padsum.scheduling.group_stock import GroupTable
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
+from padsum.scheduling.slow_links import LatencyTable
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
 DRAW_DELAY_S = 1.0
@@ -51,6 +53,8 @@ class LinkStock(NamedTuple):
     group_bytes: Mapping[str, float] = {}
     # The site's own cap on the key of all of its links together.
     draw_limit_bytes_per_s: float | None = None
+    # By peer ID, requested or not: the time of a key server's replies, if it exceeds SLOW_LATENCY_S.
+    latencies_s: Mapping[int, float] = {}
 
 
 class _SavedLinks(msgspec.Struct, frozen=True, array_like=True):
@@ -111,20 +115,23 @@ class _ReportedLinks:
         self._is_measured = False
 
     def record_report(
-        self, values: Floats, is_split: Mask, debits: list[Floats], required_bytes: Floats, now: float
+        self, values: Floats, is_split: Mask, debits: list[Floats], target_bytes: Floats, now: float
     ) -> None:
         """`values` has the rows of `pool_bytes`, then the rates.
 
-        `debits` are those of the rounds that may have drawn their key before or after the sample.
+        `debits` are those of the rounds that may have drawn their key before or after the sample. A hospital may stop
+        buffering key above `target_bytes`, which has a row per direction, so a constant stock shows no capacity there.
         """
         pool_bytes, rates, self.is_split = values[:2], values[2], is_split
         if debits:
             pool_bytes = np.clip(self.pool_bytes, pool_bytes - self._assign_debits(np.sum(debits, axis=0)), pool_bytes)
         # A round needs both directions, so key that is left in one must not hide that the other has stopped growing.
-        stock_bytes = np.where(is_split, 2 * pool_bytes.min(axis=0), pool_bytes.sum(axis=0))
+        is_short = np.where(is_split, pool_bytes, pool_bytes.mean(axis=0)) < target_bytes
+        lowest_bytes = np.where(is_short, pool_bytes, pool_bytes.max(axis=0)).min(axis=0)
+        stock_bytes = np.where(is_split, 2 * lowest_bytes, pool_bytes.sum(axis=0))
         if self._is_measured and not debits:
             self._measure_decay(pool_bytes.sum(axis=0), now)
-            self._measure_growth(stock_bytes, rates, required_bytes, now)
+            self._measure_growth(stock_bytes, rates, is_short[0] | is_short[1], now)
         else:
             self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
         exceeds_capacity = stock_bytes > self.capacity_bytes * (1 + CAPACITY_TOLERANCE) + MAX_KEY_BYTES
@@ -143,11 +150,10 @@ class _ReportedLinks:
         if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
             self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
 
-    def _measure_growth(self, stock_bytes: Floats, rates: Floats, required_bytes: Floats, now: float) -> None:
-        """A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there."""
+    def _measure_growth(self, stock_bytes: Floats, rates: Floats, is_short: Mask, now: float) -> None:
         elapsed_s = now - self._baseline_at
         has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
-        has_grown |= (rates == 0) | (stock_bytes >= required_bytes)
+        has_grown |= (rates == 0) | ~is_short
         is_full = ~has_grown & (rates * (elapsed_s - self._saturation_s) > MAX_KEY_BYTES)
         self.capacity_bytes[is_full] = stock_bytes[is_full]
         is_decided = has_grown | is_full
@@ -162,6 +168,8 @@ class StockTable:
 
     def __init__(self, capacity: SharedCapacity = INDEPENDENT_LINKS) -> None:
         self.groups = GroupTable(capacity)
+        self.buffers = BufferTable()
+        self.latencies = LatencyTable()
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._reported_at: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
@@ -191,6 +199,7 @@ class StockTable:
         """Replace the hospital's links. A negative or non-finite value counts as zero."""
         self._failed_peer_ids.pop(hospital_id, None)
         self.add_failed_links(hospital_id, stock.failed_peer_ids)
+        self.latencies.set_latencies(hospital_id, stock.latencies_s)
         undrawn_ids = self._undrawn_round_ids[hospital_id]
         if not undrawn_ids <= self._reservations.keys():
             return  # The sample may precede a round that ended long ago.
@@ -219,8 +228,11 @@ class StockTable:
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
         debits = [self._reservations[key].get_debits(hospital_id, peers, is_split) for key in sorted(undrawn_ids)]
         # A link in a group also stops growing while other links take the group's key, or while no round needs it.
-        is_grouped = self.groups.select_grouped(hospital_id, peers)
-        links.record_report(values, is_split, debits, np.where(is_grouped, 0.0, required_bytes), now)
+        is_grouped = np.isfinite(self.groups.get_lowest_rates(hospital_id, peers))
+        target_bytes = np.full((2, len(peers)), required_bytes / 2)
+        if is_split.any() and (buffered_bytes := self.buffers.get_targets(hospital_id, peers)) is not None:
+            target_bytes = np.where(is_split, buffered_bytes, target_bytes)
+        links.record_report(values, is_split, debits, np.where(is_grouped, 0.0, target_bytes), now)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
         """Count the links as failed until the hospital's next report."""
@@ -231,13 +243,14 @@ class StockTable:
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, required_pad_bytes: int = 0) -> float:
         """Debit every link that `layout` uses. Return the time in which all links together generate that much key.
 
-        The stock of a split link lacks the overhead of pads of `required_pad_bytes`. Smaller pads have relatively more.
+        The stock of a split link lacks the overhead of the largest required pads. Smaller pads have relatively more.
         """
         sender_ids, recipient_ids = list_pads(layout)
         lower_ids, higher_ids = np.minimum(sender_ids, recipient_ids), np.maximum(sender_ids, recipient_ids)
         has_pad = np.zeros((2, lower_ids.max() + 2, higher_ids.max() + 2), np.bool_)
         has_pad[(sender_ids > recipient_ids).astype(np.intp), lower_ids, higher_ids] = True
-        max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + MAX_OVERHEAD_FRACTION * required_pad_bytes
+        required_pad_bytes = max(required_pad_bytes, self.buffers.max_pad_bytes)
+        max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + min(MAX_OVERHEAD_FRACTION * required_pad_bytes, pad_bytes)
         split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
         group_bytes = self.groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
         reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
@@ -264,6 +277,8 @@ class StockTable:
             self._failed_peer_ids.pop(hospital_id, None)
             self._undrawn_round_ids.pop(hospital_id, None)
             self.groups.set_draw_limit(hospital_id, None)
+            self.latencies.set_latencies(hospital_id, {})
+            self.buffers.remove_target(hospital_id)
 
     def select_reporting(self, hospital_ids: Collection[int], now: float, since: float = -math.inf) -> list[int]:
         """Return, sorted, the hospitals whose report is fresh and arrived at `since` or later.
