@@ -1,98 +1,121 @@
+"""How a leader ends the jobs after a forced recovery, and what `padsum recover` predicts of that."""
+
 import contextlib
-from unittest import mock
 
 import pytest
 
 from padsum.coordinator import job_changes
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.log_summary import predict_outcomes
 from padsum.coordinator.maintenance_requests import ModelLoss
-from padsum.coordinator.models import ModelStore
-from padsum.protocol.log import Entry, JobChanged, JobState, LogRecovered, LogState, ModelVersion
+from padsum.protocol.log import JobChanged, JobSchedule, JobScheduled
 from padsum.replication.errors import BlobUnavailableError
-
-
-async def end_job(leadership, state, models):
-    await job_changes.end_interrupted_job(leadership, state, models, mock.AsyncMock(**{"list_jobs.return_value": []}))
-
-
-@pytest.mark.parametrize("status", ["paused", "stopped"])
-async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_model(monkeypatch, status):
-    monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
-    entry = Entry(9, b"", 1, 0, 0.0, LogRecovered(100_000, is_forced=True))
-    state = LogState(jobs={"": JobState(status, version=ModelVersion(100_000, 9, b"digest"), version_entry=entry)})
-    leadership, models = mock.AsyncMock(), mock.AsyncMock()
-    models.get_history.side_effect = BlobUnavailableError
-    models.find_recoverable_model.return_value = mock.Mock(digest=b"digest", job_id="ab", serialize=lambda: b"model")
-
-    await end_job(leadership, state, models)
-
-    leadership.commit.assert_awaited_once_with(JobChanged("stopped", b"digest", False, "ab"), [b"model"])
+from tests.support.job_log import JobLog
 
 
 @pytest.fixture
-def recovered_state(monkeypatch):
+async def log(tmp_path, monkeypatch):
     monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
-    entry = Entry(9, b"", 1, 0, 0.0, LogRecovered(100_000, is_forced=True))
-    return LogState(jobs={"": JobState("running", version=ModelVersion(100_000, 9, b"last"), version_entry=entry)})
+    async with JobLog(tmp_path / "replica") as log:
+        yield log
 
 
-def build_model_store(accepted_loss, remaining_digest):
-    """Return a ModelStore that cannot rebuild the last model."""
-    models = mock.AsyncMock(accepted_loss=accepted_loss)
-    models.get_history.side_effect = BlobUnavailableError
-    models.find_recoverable_model.return_value = remaining_digest and mock.Mock(digest=remaining_digest, job_id="ab")
-    models.is_later_model.return_value = False
-    return models
+async def run_job(log, round_count, remaining_count):
+    """Return the job's ID and the digest of each version. Only the first `remaining_count` can be rebuilt."""
+    job_id = await log.start_job("a")
+    digests = [log.state.jobs[job_id].version.digest]
+    blob_digests = list(digests)
+    for _ in range(round_count):
+        digests.append((body := (await log.save_round(job_id)).body).model_digest)
+        blob_digests.append(body.aggregate_digest)
+    log.blobs.delete_blobs(blob_digests[remaining_count:][:1])
+    return job_id, digests
 
 
-@pytest.mark.parametrize("listed_digest", [None, b"last", b"second"])
-async def test_job_returns_to_no_earlier_model_than_the_recovery_has_listed(recovered_state, listed_digest):
-    leadership, models = mock.AsyncMock(), build_model_store(ModelLoss(listed_digest), b"first")
+def get_result(log, job_id):
+    return log.state.jobs[job_id].status, log.state.jobs[job_id].version.digest
+
+
+@pytest.mark.parametrize("status", ["paused", "stopped"])
+async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_model(log, status):
+    job_id, (_, digest) = await run_job(log, 1, 2)
+    await log.commit(JobChanged(status, digest, False, job_id))
+    await log.force_recovery()
+
+    await log.end_jobs(ModelLoss())
+
+    assert get_result(log, job_id) == ("stopped", digest)
+    assert await log.read_blob(digest) == log.models[digest].serialize()
+
+
+@pytest.mark.parametrize("listed_index", [None, 2, 1])
+async def test_job_returns_to_no_earlier_model_than_the_recovery_has_listed(log, listed_index):
+    job_id, digests = await run_job(log, 2, 1)
+    await log.force_recovery()
     with pytest.raises(BlobUnavailableError):
-        await end_job(leadership, recovered_state, models)
-    leadership.commit.assert_not_awaited()
+        await log.end_jobs(ModelLoss((digests[listed_index],) if listed_index else ()))
+    assert get_result(log, job_id) == ("running", digests[2])
 
-    models.accepted_loss = ModelLoss(b"first")
-    await end_job(leadership, recovered_state, models)
-    assert leadership.commit.call_args.args[0] == JobChanged("stopped", b"first", False, "ab")
+    await log.end_jobs(ModelLoss((digests[0],)))
+    assert get_result(log, job_id) == ("stopped", digests[0])
 
 
-@pytest.mark.parametrize(
-    ("discarded_digest", "remaining_digest", "expected_digests"),
-    [(None, None, []), (b"other", None, []), (b"last", b"first", [b"first"]), (b"last", None, [b""])],
-)
-async def test_job_loses_its_model_only_if_it_is_discarded_and_has_none(
-    recovered_state, discarded_digest, remaining_digest, expected_digests
-):
-    leadership, models = mock.AsyncMock(), build_model_store(ModelLoss(None, discarded_digest), remaining_digest)
+@pytest.mark.parametrize(("discarded_index", "remaining_count"), [(None, 0), (1, 0), (2, 1), (2, 0)])
+async def test_job_loses_its_model_only_if_it_is_discarded_and_has_none(log, discarded_index, remaining_count):
+    job_id, digests = await run_job(log, 2, remaining_count)
+    await log.force_recovery()
     with contextlib.suppress(BlobUnavailableError):
-        await end_job(leadership, recovered_state, models)
-    assert [call.args[0].model_digest for call in leadership.commit.await_args_list] == expected_digests
+        await log.end_jobs(ModelLoss((), (digests[discarded_index],) if discarded_index else ()))
+    expected_digest = digests[2] if discarded_index != 2 else digests[0] if remaining_count else b""
+    assert log.state.jobs[job_id].version.digest == expected_digest
+
+
+@pytest.mark.parametrize(("listed_index", "is_accepted"), [(1, True), (3, False), (0, False), (None, False)])
+async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(log, listed_index, is_accepted):
+    job_id, digests = await run_job(log, 0, 1)
+    # An earlier recovery has returned to the first model.
+    await log.force_recovery()
+    await log.commit(JobChanged("running", digests[0], False, job_id))
+    bodies = [(await log.save_round(job_id)).body for _ in range(4)]
+    digests += [body.model_digest for body in bodies]
+    log.blobs.delete_blobs([bodies[2].aggregate_digest])
+    await log.force_recovery()
+
+    with contextlib.suppress(BlobUnavailableError):
+        await log.end_jobs(ModelLoss(() if listed_index is None else (digests[listed_index],)))
+
+    assert get_result(log, job_id) == (("stopped", digests[2]) if is_accepted else ("running", digests[4]))
+
+
+async def test_recovery_ends_all_started_jobs_and_no_lost_model_delays_a_queued_one(log):
+    (lost_id, lost_digests), (paused_id, _), (running_id, _) = [await run_job(log, 2, count) for count in (2, 3, 3)]
+    await log.commit(JobScheduled(paused_id, "paused", JobSchedule()))
+    queued_id = await log.start_job("b", "queued")
+    outcomes = await predict_outcomes(Archive(log, log.directory), log.state, log.state)
+    assert [(item.is_ended, item.earlier_round_count) for item in outcomes] == [
+        (True, log.models[lost_digests[1]].round_count),
+        (True, None),
+        (True, None),
+        (False, None),
+    ]
+
+    await log.force_recovery()
+    await log.end_jobs(ModelLoss())
+
+    assert [job.status for job in log.state.jobs.values()] == ["stopped"] * 3 + ["queued"]
+    costs = log.state.privacy_costs.jobs
+    assert {key: item.state for key, item in costs.items()} == dict.fromkeys((lost_id, paused_id, running_id), "lost")
+    # The operator has accepted no loss, so the last model returns with its blob.
+    assert log.state.jobs[lost_id].version.digest == lost_digests[2] and queued_id not in costs
 
 
 @pytest.mark.parametrize(
-    ("loss", "is_accepted"),
-    [
-        (ModelLoss(b"second"), True),
-        (ModelLoss(discarded_digest=b"last"), True),
-        (ModelLoss(b"fourth"), False),
-        (ModelLoss(b"first"), False),
-        (ModelLoss(), False),
-    ],
+    ("is_start_committed", "remaining_count", "has_model"), [(True, 0, False), (True, 1, True), (False, 0, True)]
 )
-async def test_job_returns_to_a_later_model_than_this_recovery_has_listed(recovered_state, loss, is_accepted):
-    # An earlier recovery has returned to b"first".
-    bodies = [JobChanged("running", b"first", is_new_job=True), LogRecovered(50_000, is_forced=True)]
-    bodies += [JobChanged("running", key, is_new_job=False) for key in b"first second third fourth last".split()]
-
-    async def iterate_entries(*_):
-        for body in reversed([*bodies, recovered_state.job.version_entry.body]):
-            yield mock.Mock(body=body)
-
-    leadership, models = mock.AsyncMock(), build_model_store(loss, b"third")
-    models.is_later_model = ModelStore(mock.Mock(state=recovered_state)).is_later_model
-    with (
-        mock.patch("padsum.coordinator.models.iterate_entries_backwards", iterate_entries),
-        contextlib.suppress(BlobUnavailableError),
-    ):
-        await end_job(leadership, recovered_state, models)
-    assert leadership.commit.await_count == is_accepted
+async def test_unconfirmed_entry_hides_no_loss_of_all_models(log, is_start_committed, remaining_count, has_model):
+    committed_state = log.state
+    job_id, _ = await run_job(log, 0, remaining_count)
+    committed_state = log.state if is_start_committed else committed_state
+    log.blobs.delete_blobs([(await log.save_round(job_id)).body.aggregate_digest])
+    (outcome,) = await predict_outcomes(Archive(log, log.directory), log.state, committed_state)
+    assert outcome.has_model == has_model

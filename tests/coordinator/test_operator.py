@@ -1,12 +1,11 @@
 from unittest import mock
 
-import msgspec
 import pytest
 
 from padsum.coordinator import operator
 from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.requests import GetModel, GetStatus
-from padsum.protocol.log import JobState, LogState, ModelVersion
+from padsum.protocol.log import LogState
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
 
@@ -31,20 +30,3 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
     service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
     with pytest.raises(NotLeaderError, match="a hospital holds"):
         await service.handle_request(request_)
-
-
-@pytest.mark.parametrize(
-    ("committed_index", "committed_model", "has_model"), [(4, None, False), (4, "model", True), (0, None, True)]
-)
-async def test_unconfirmed_entry_hides_no_loss_of_all_models(
-    tmp_path, monkeypatch, committed_index, committed_model, has_model
-):
-    def build_state(index):
-        return LogState(jobs={"": JobState("running", version=ModelVersion(index, index, bytes(index)))})
-
-    replica = mock.Mock(state=build_state(committed_index), remaining_log=mock.Mock(state=build_state(5)))
-    replica.summarize_log = mock.AsyncMock(return_value=msgspec.defstruct("Summary", ["has_model"])(True))
-    service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: None)
-    monkeypatch.setattr(operator.Archive, "list_jobs", mock.AsyncMock(return_value=["job"]))
-    monkeypatch.setattr(operator, "find_recoverable_model", mock.AsyncMock(side_effect=[None, committed_model]))
-    assert (await service._summarize_log()).has_model == has_model

@@ -1,4 +1,4 @@
-from padsum.coordinator.requests import JobInfo, LogSummary
+from padsum.coordinator.requests import JobInfo, JobOutcome, LogSummary
 from padsum.operations.recovery import RecoveryPlan, describe_loss
 from padsum.protocol.log import Entry, JobChanged, RoundSaved
 from padsum.replication.messages import LocalState, Report
@@ -7,23 +7,23 @@ from padsum.replication.records import LogPosition
 PAUSE_ENTRY = Entry(300, b"", 1, 0, 0.0, JobChanged("paused", b"", False))
 
 
-def describe_unknown_entries(*entries, task_ids=(), jobs=(), **fields):
+def describe_unknown_entries(*entries, job_ids=(), outcomes=()):
     report = Report(replica_id=0, incarnation=1, local=LocalState(last=LogPosition(50, b"")))
     summary = LogSummary(
         report=report,
         wall_time=0.0,
         round_id=20,
-        jobs=list(jobs),
+        jobs=[outcome.job for outcome in outcomes],
+        outcomes=list(outcomes),
         unknown_entries=entries,
-        witnessed_task_ids=set(task_ids),
-        **fields,
+        witnessed_job_ids=set(job_ids),
     )
     return "\n".join(describe_loss(RecoveryPlan(summary, [summary])))
 
 
 def test_lost_pause_is_listed_with_the_entries_before_it():
     text = describe_unknown_entries(PAUSE_ENTRY)
-    assert "Hospitals have seen the job as paused" in text
+    assert "Hospitals have seen a job as paused" in text
     assert "That is entry 300; the remaining log ends at 50. Rounds between are lost." in text
 
 
@@ -33,11 +33,13 @@ def test_lost_pause_does_not_hide_a_round_that_another_hospital_holds():
 
 
 def test_loss_of_a_job_warns_of_the_feature_statistic_unless_a_remaining_model_has_it():
-    assert "train unwhitened" in describe_unknown_entries(task_ids=["a1.0"])
-    assert "train unwhitened" not in describe_unknown_entries(task_ids=["a1.0"], has_statistic=True)
+    assert "train unwhitened" in describe_unknown_entries(job_ids=["a1"])
+    assert "train unwhitened" not in describe_unknown_entries(
+        job_ids=["a1"], outcomes=[JobOutcome(JobInfo(1, 0.0), False, has_statistic=True)]
+    )
     assert "train unwhitened" not in describe_unknown_entries()
 
 
 def test_export_advice_covers_a_hospital_that_misses_the_recovery():
-    text = describe_unknown_entries(jobs=[JobInfo(1, 0.0, job_id="a1")])
+    text = describe_unknown_entries(outcomes=[JobOutcome(JobInfo(1, 0.0, job_id="a1"), True)])
     assert "--job a1.replaced`. If it stays offline until the next job, omit `.replaced`" in text

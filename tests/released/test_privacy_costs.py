@@ -9,9 +9,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator import job_changes, operator
+from padsum.coordinator import job_changes
+from padsum.coordinator.log_summary import predict_outcomes
 from padsum.coordinator.maintenance_requests import ModelLoss
-from padsum.coordinator.requests import JobInfo, LogSummary, StoredModel
+from padsum.coordinator.requests import JobInfo, StoredModel
 from padsum.learning.model import load_model
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.legacy.costs import upgrade_costs
@@ -111,8 +112,9 @@ def test_last_model_gives_each_sites_cost_in_every_job():
 
 async def end_job(models, stored_models, **state_fields):
     """Return the committed bodies. `stored_models` has each job's last model or its error, the latest job first."""
-    state = mock.Mock(privacy_costs=PrivacyCosts(), job=mock.Mock(version=ModelVersion(9, 9, b"last"), **state_fields))
+    state = LogState(jobs={"": mock.Mock(version=ModelVersion(9, 9, b"last"), **state_fields)})
     leadership, archive = mock.AsyncMock(), mock.AsyncMock(**{"find_recoverable_model.return_value": None})
+    archive.job_index.get_job = lambda _: mock.Mock(info=JobInfo(1, 0.0, version_digest=b"last"))
     archive.list_jobs.return_value = [
         JobInfo(number, 0.0, version_digest=getattr(item, "digest", b""))
         for number, item in enumerate(stored_models[::-1])
@@ -120,7 +122,7 @@ async def end_job(models, stored_models, **state_fields):
     archive.get_model.side_effect = [
         item if isinstance(item, Exception) else StoredModel(0, item.serialize()) for item in stored_models
     ]
-    await job_changes.end_interrupted_job(leadership, state, models, archive)
+    await job_changes.end_interrupted_jobs(leadership, state, models, archive)
     return [call.args[0] for call in leadership.commit.await_args_list]
 
 
@@ -164,7 +166,7 @@ class OldLog:
 
         models = mock.AsyncMock(**{"get_history.return_value.model": self.model})
         with pytest.raises(ConnectionError) if crashes_after_stop else contextlib.nullcontext():
-            await job_changes.end_interrupted_job(mock.Mock(commit=commit_entry), self.state, models, self)
+            await job_changes.end_interrupted_jobs(mock.Mock(commit=commit_entry), self.state, models, self)
 
 
 @pytest.mark.parametrize(
@@ -182,17 +184,14 @@ async def test_crash_after_the_upgrades_stop_does_not_close_the_costs(status, is
 
 
 @pytest.mark.parametrize("status", ["running", "stopped"])
-async def test_first_recovery_ends_a_job_that_only_the_upgrade_has_stopped(monkeypatch, status):
+async def test_first_recovery_ends_a_job_that_only_the_upgrade_has_stopped(status):
     async def find_ended_job():
-        fields = {"report": mock.Mock(), "wall_time": 0.0, "round_id": 0, "unknown_entries": ()}
-        summary = LogSummary(jobs=await log.list_jobs(), witnessed_task_ids=set(), **fields)
-        service = mock.AsyncMock(**{"_replica.remaining_log": log, "_replica.summarize_log.return_value": summary})
-        service._remaining_archive = log
-        summary = await operator.OperatorService._summarize_log(service)
-        return RecoveryPlan(summary, [summary]).ended_job
+        (job,), archive = await log.list_jobs(), mock.AsyncMock(**{"find_recoverable_model.return_value": log.model})
+        archive.job_index.get_job = lambda _: mock.Mock(info=job)
+        summary = mock.Mock(outcomes=await predict_outcomes(archive, log.state, log.state))
+        return next(iter(RecoveryPlan(summary, [summary]).ended_jobs), None)
 
     log = OldLog(status)
-    monkeypatch.setattr(operator, "find_recoverable_model", mock.AsyncMock(return_value=log.model))
     await log.start_leader()
     assert (await find_ended_job() is not None) == (status == "running")
     log.append_entry(LogRecovered(9, True))
@@ -201,8 +200,8 @@ async def test_first_recovery_ends_a_job_that_only_the_upgrade_has_stopped(monke
 
 async def test_discarded_job_keeps_the_earlier_costs_and_waits_while_they_are_unreadable(monkeypatch):
     monkeypatch.setattr(job_changes, "MISSING_BLOB_DELAY_S", 0.0)
-    models = mock.AsyncMock(accepted_loss=ModelLoss(discarded_digest=b"last"))
-    models.get_history.side_effect, models.find_recoverable_model.return_value = BlobUnavailableError, None
+    models = mock.AsyncMock(accepted_loss=ModelLoss(discarded_digests=(b"last",)))
+    models.get_history.side_effect = BlobUnavailableError
     fields = {"version_entry": Entry(9, b"", 1, 0, 0.0, LogRecovered(9, is_forced=True)), "active_round_ids": ()}
     with pytest.raises(DiskReadError):
         await end_job(models, [BlobUnavailableError(), DiskReadError()], **fields)

@@ -13,7 +13,7 @@ from nacl.exceptions import BadSignatureError
 
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
-from padsum.coordinator.job_changes import end_interrupted_job
+from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
@@ -61,15 +61,15 @@ def _build_replacements(simulation):
     async def end_and_continue_job(leadership, state, models, archive):
         """The operator continues an ended job at once. The next leader does so if this one fails in between."""
         # The simulated operator accepts any earlier model.
-        models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
-        await end_interrupted_job(leadership, state, models, archive)
+        models.accepted_loss = ModelLoss(remaining_digests=(mock.ANY,))
+        await end_interrupted_jobs(leadership, state, models, archive)
         if (state := leadership._witnesses._store.state).job.status in (None, "stopped"):
             history = await models.get_history(state, state.job_id)
             model = history.model if history else models.load_model(TinyModel().serialize())
             await leadership.commit(JobChanged("running", model.digest, is_new_job=not history), [model.serialize()])
 
     return {
-        "coordinator.daemon.end_interrupted_job": end_and_continue_job,
+        "coordinator.daemon.end_interrupted_jobs": end_and_continue_job,
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,

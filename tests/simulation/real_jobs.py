@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator import daemon
-from padsum.coordinator.job_changes import end_interrupted_job
+from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.coordinator.requests import SetJobStatus, StartJob
 from padsum.datapath import blobs, resumption
@@ -40,8 +40,8 @@ FAULT_KINDS = (
 
 
 async def end_job_at_any_model(leadership, state, models, archive):
-    models.accepted_loss = ModelLoss(remaining_digest=mock.ANY)
-    await end_interrupted_job(leadership, state, models, archive)
+    models.accepted_loss = ModelLoss(remaining_digests=(mock.ANY,))
+    await end_interrupted_jobs(leadership, state, models, archive)
 
 
 class JobFaults(ReadFaults):
@@ -99,7 +99,7 @@ class JobSimulation(Simulation):
     def _start_machines(self):
         # `patch_product` revives ended jobs and splits tiny models. It restores these names afterwards.
         blobs.PART_BYTES = resumption.PART_BYTES = 4096
-        daemon.end_interrupted_job = end_job_at_any_model
+        daemon.end_interrupted_jobs = end_job_at_any_model
         super()._start_machines()
 
     def _run_random_faults(self):

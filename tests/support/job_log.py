@@ -5,6 +5,9 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.job_changes import end_interrupted_jobs
+from padsum.coordinator.models import ModelStore
 from padsum.coordinator.round_log import RoundStore
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
@@ -13,6 +16,7 @@ from padsum.protocol.log import (
     Entry,
     JobChanged,
     JobSummary,
+    LogRecovered,
     RoundAbandoned,
     RoundClosed,
     RoundSaved,
@@ -84,6 +88,16 @@ class JobLog(RoundStore):
         body = replace(body, model_digest=model.digest, has_checkpoint=has_checkpoint, job_id=job_id)
         body = replace(body, job_round_count=model.round_count, job_spent_cost=model.spent_cost)
         return await self.commit(body, [aggregate, model.serialize()] if has_checkpoint else [aggregate])
+
+    async def force_recovery(self):
+        self.term += 1
+        await self.commit(LogRecovered(self.state.next_round_id + 1000, is_forced=True))
+
+    async def end_jobs(self, accepted_loss):
+        """Act as a new leader."""
+        models = ModelStore(self)
+        models.accepted_loss = accepted_loss
+        await end_interrupted_jobs(self, self.state, models, Archive(self, self.directory))
 
     async def _get_closed_round_id(self, job_id):
         if not self.state.jobs[job_id].closed_entries:

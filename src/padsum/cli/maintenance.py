@@ -180,7 +180,7 @@ def recover_log(
     yes: YesOption = False,
     may_discard_job: Annotated[
         bool,
-        typer.Option("--discard-job", help="End the last job if no model of it remains, so that another can start."),
+        typer.Option("--discard-job", help="Also end each job of which no model remains."),
     ] = False,
 ) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
@@ -208,4 +208,5 @@ def recover_log(
         print("The coordinators have found a leader without a forced recovery. Nothing was given up.")
     else:
         print("The coordinators have a leader again.")
-        print(describe_continuation(directory, plan.ended_job) or "Start the next job with `padsum job start`.")
+        continuations = filter(None, (describe_continuation(directory, job) for job in plan.ended_jobs))
+        print("\n".join(continuations) or "Start the next job with `padsum job start`.")

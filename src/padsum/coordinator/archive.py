@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import heapq
-from collections.abc import Iterable
+from collections.abc import Collection, Iterator
 from functools import partial
 from pathlib import Path
 from typing import cast
@@ -13,7 +13,7 @@ from padsum.coordinator.log_reader import LogReader, iterate_indexes
 from padsum.coordinator.models import ModelLoader, load_checkpoint, replay_entries
 from padsum.coordinator.requests import JobInfo, PrunedError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import PadsumError
-from padsum.learning.model import load_model
+from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import JobChanged, LogRecovered, RosterChanged, RoundAbandoned, RoundSaved
@@ -46,11 +46,7 @@ class Archive:
         """Return up to `count` rounds that ended before entry `before_index`, of one job or all, the latest first."""
         last_index = min(before_index - 1, self._log.state.index) if before_index else self._log.state.index
         jobs = await self.job_index.read_jobs() if job_number is None else [await self.job_index.find_job(job_number)]
-        indexes: Iterable[int] = range(last_index, 0, -1)
-        if job_number is not None:
-            own_indexes = (row.entry_index for row in jobs[0].entries.iterate_backwards(1, last_index))
-            recovery_indexes = [index for index in reversed(self.job_index.recovery_indexes) if index <= last_index]
-            indexes = heapq.merge(own_indexes, recovery_indexes, reverse=True)
+        indexes = range(last_index, 0, -1) if job_number is None else self._iterate_job_indexes(jobs[0], last_index)
         rounds: list[RoundInfo] = []
         # By series, since its next round: the model of its earliest change, and the entry to which a recovery returned.
         next_digests: dict[str, bytes] = {}
@@ -99,7 +95,12 @@ class Archive:
             return StoredModel(info.last_round_id or 0, await self.rebuild_last_model(job))
         except BlobUnavailableError as error:
             if info.checkpoint_index >= self._get_pruned_index(job):
-                raise
+                model = await self.find_recoverable_model(job)
+                if not (isinstance(model, GlobalModel) and (round_id := model.progress.last_round_id)):
+                    raise
+                raise BlobUnavailableError(
+                    f"{error}; export the last model that remains of job {info.number} with --round {round_id}"
+                ) from None
             if (earlier := await self._read_earlier_archive(job)) is None:
                 raise PrunedError(f"the model of job {info.number} {_PRUNED_HINT}") from None
             raise PrunedError(
@@ -131,6 +132,19 @@ class Archive:
                 return history.model
         return None
 
+    async def is_later_model(self, job: IndexedJob, digest: bytes, earlier_digests: Collection[bytes]) -> bool:
+        """Return whether `job` has logged `digest` after one of `earlier_digests`, since its last full recovery."""
+        has_version = has_digest = False
+        async for entry in iterate_indexes(self._log, self._iterate_job_indexes(job, self._log.state.index)):
+            if entry.index < self._get_pruned_index(job) or (isinstance(entry.body, LogRecovered) and has_version):
+                # `earlier_digests` may be from the request for that recovery.
+                break
+            if isinstance(body := entry.body, RoundSaved | JobChanged):
+                has_version, has_digest = True, has_digest or body.model_digest == digest
+                if body.model_digest in earlier_digests:
+                    return has_digest and not await self._is_recovered_version(job, entry.index, body.model_digest)
+        return False
+
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
 
@@ -149,6 +163,23 @@ class Archive:
 
     def _get_pruned_index(self, job: IndexedJob) -> int:
         return self._log.state.pruned_indexes.get(job.series_id, 0)
+
+    def _iterate_job_indexes(self, job: IndexedJob, last_index: int) -> Iterator[int]:
+        """Yield the indexes of the job's entries and of the forced recoveries since its start, the latest first."""
+        own_indexes = (row.entry_index for row in job.entries.iterate_backwards(1, last_index))
+        indexes = range(job.entries[0].entry_index, last_index + 1)
+        return heapq.merge(
+            own_indexes, filter(indexes.__contains__, self.job_index.recovery_indexes[::-1]), reverse=True
+        )
+
+    async def _is_recovered_version(self, job: IndexedJob, index: int, digest: bytes) -> bool:
+        """Return whether the job has had no other model than `digest` between a forced recovery and entry `index`."""
+        async for entry in iterate_indexes(self._log, self._iterate_job_indexes(job, index)):
+            if isinstance(entry.body, RoundSaved | JobChanged) and entry.body.model_digest != digest:
+                break
+            if isinstance(entry.body, LogRecovered):
+                return True
+        return False
 
     async def _find_model_index(self, job: IndexedJob, digest: bytes, last_index: int) -> int | None:
         """Return the latest entry of `job` with the model `digest`, up to `last_index`."""

@@ -11,7 +11,7 @@ from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
-from padsum.coordinator.job_changes import end_interrupted_job
+from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.model_loading import ModelLoading, describe_missing_model
 from padsum.coordinator.models import ModelStore, create_configured_model, summarize_job
 from padsum.coordinator.operator import OperatorService
@@ -179,7 +179,7 @@ class Coordinator:
             summary, schedule = summarize_job(model, 1, config.job.name), JobSchedule(**get_schedule_keys(config.job))
             body = JobChanged("running", model.digest, True, model.job_id, summary, schedule)
             await leadership.commit(body, [model.serialize()])
-        await end_interrupted_job(leadership, replica.state, self._models, self.operators.archive)
+        await end_interrupted_jobs(leadership, replica.state, self._models, self.operators.archive)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         wall_time = self._environment.get_wall_time()
         return Leader(

@@ -1,4 +1,4 @@
-"""The entries that end a job after a forced recovery or an upgrade. A leader commits them before its first round."""
+"""The entries that end jobs after a forced recovery or an upgrade. A leader commits them before its first round."""
 
 import asyncio
 
@@ -6,51 +6,97 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.coordinator.archive import Archive, find_last_model
+from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.replica import RoundLeadership
 from padsum.learning.model import ReplayedModel
 from padsum.legacy.costs import upgrade_costs
 from padsum.protocol.costs import JobCosts, PrivacyCosts
-from padsum.protocol.log import CostsMigrated, JobChanged, LogRecovered, LogState, RoundAbandoned
+from padsum.protocol.log import (
+    CostsMigrated,
+    JobChanged,
+    JobScheduled,
+    JobState,
+    LogRecovered,
+    LogState,
+    RoundAbandoned,
+)
 from padsum.protocol.model import Model
 from padsum.replication.errors import BlobUnavailableError
+from padsum.tasks import unwrap_task_errors
 
 MISSING_BLOB_DELAY_S = 5.0
 
 
-async def end_interrupted_job(
+async def end_interrupted_jobs(
     leadership: RoundLeadership, state: LogState, models: ModelStore, archive: Archive
 ) -> None:
-    """Stop a job that a forced recovery has reissued, or that an earlier release has started.
+    """Stop the jobs whose rounds a forced recovery may have lost, or the one that an earlier release has started.
 
-    Every leader calls this, so a crash cannot skip it. If the recovered log lacks a blob of its last model, the job
-    ends with the last model that remains, or with none if the operator has discarded it. Raise BlobUnavailableError if
-    that is more than the operator has agreed to lose.
+    Every leader calls this, so a crash cannot skip it. If the recovered log lacks a blob of a last model, that job
+    ends with the last model that remains, or with none if the operator has discarded it. If that is more than the
+    operator has agreed to lose, raise BlobUnavailableError, unless a queued job would then wait.
     """
-    if not state.job.version.digest:
-        return
-    is_recovered = state.job.version_entry is not None and isinstance(state.job.version_entry.body, LogRecovered)
+
+    async def end_job(job_id: str) -> BlobUnavailableError | None:
+        try:
+            await _end_job(leadership, state, job_id, models, archive)
+        except BlobUnavailableError as error:
+            if all(job.status != "queued" for job in state.jobs.values()):
+                return error
+            if (job := state.jobs[job_id]).status not in ("queued", "stopped"):
+                await leadership.commit(JobScheduled(job_id, "stopped", job.schedule))
+        return None
+
+    with unwrap_task_errors():
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(end_job(key)) for key in state.jobs if _may_end(state, key, models.accepted_loss)
+            ]
+    for task in tasks:
+        if (error := task.result()) is not None:
+            raise error
+
+
+def _is_recovered(job: JobState) -> bool:
+    return job.version_entry is not None and isinstance(job.version_entry.body, LogRecovered)
+
+
+def _may_end(state: LogState, job_id: str, loss: ModelLoss) -> bool:
+    """Return False if no model is needed to see that the job stays as it is."""
+    job, costs = state.jobs[job_id], state.privacy_costs.jobs
+    if job.status == "queued" or not job.version.digest:
+        return _is_recovered(job) and job.version.digest in loss.discarded_digests
+    if not _is_recovered(job):
+        return job_id not in costs
+    is_lost = job.status != "stopped" and (job_id not in costs or costs[job_id].state == "lost")
+    return job.is_active or is_lost or job_id == state.job_id
+
+
+async def _end_job(
+    leadership: RoundLeadership, state: LogState, job_id: str, models: ModelStore, archive: Archive
+) -> None:
+    is_recovered = _is_recovered(job := state.jobs[job_id])
     try:
-        history = await models.get_history(state, state.job_id)
+        history = await models.get_history(state, job_id)
         model, is_stored = history.model if history else None, True
-    except BlobUnavailableError:
-        if not (is_recovered and await _is_loss_accepted(state, models, await models.find_recoverable_model())):
+    except BlobUnavailableError as error:
+        if not is_recovered:
             raise
+        await _find_accepted_model(archive, job_id, models.accepted_loss, error)
         # A peer that has just restarted may still supply the blob.
         await asyncio.sleep(MISSING_BLOB_DELAY_S)
-        model, is_stored = await models.find_recoverable_model(), False
-        if not await _is_loss_accepted(state, models, model):
-            raise
-    if not (is_recovered or isinstance(model, ReplayedModel)):
+        model, is_stored = await _find_accepted_model(archive, job_id, models.accepted_loss, error), False
+    if not (is_recovered or isinstance(model, ReplayedModel)) or (job.status == "queued" and model is not None):
         return
     costs = None if state.privacy_costs.jobs else await _read_earlier_costs(state, archive, is_recovered)
     if costs and is_recovered:
         await leadership.commit(CostsMigrated(costs))
-    for round_id in state.job.active_round_ids:
-        await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job"))
+    for round_id in job.active_round_ids:
+        await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job", job_id=job_id))
     if model is None:
-        await leadership.commit(JobChanged("stopped", b"", is_new_job=False))
-    elif state.job.status != "stopped" or not is_stored:
+        await leadership.commit(JobChanged("stopped", b"", False, job_id))
+    elif job.status != "stopped" or not is_stored:
         await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
     if costs and not is_recovered:
         # After the stop, which would close the job's costs. No hospital has compared this log yet, so they stay open
@@ -58,16 +104,23 @@ async def end_interrupted_job(
         await leadership.commit(CostsMigrated(costs))
 
 
-async def _is_loss_accepted(state: LogState, models: ModelStore, model: Model | None) -> bool:
-    """A blob that has become available since the operator's request makes the loss smaller than `accepted_loss`."""
-    loss = models.accepted_loss
-    return loss.discarded_digest == state.job.version.digest or (
-        model is not None
-        and (
-            model.digest in (state.job.version.digest, loss.remaining_digest)
-            or await models.is_later_model(model.digest, loss.remaining_digest)
-        )
-    )
+async def _find_accepted_model(archive: Archive, job_id: str, loss: ModelLoss, error: Exception) -> Model | None:
+    """Return the job's last model that remains. Raise `error` if that loses more than `loss`.
+
+    A blob that has become available since the operator's request makes the loss smaller.
+    """
+    await archive.job_index.read_jobs()
+    if (job := archive.job_index.get_job(job_id)) is None:
+        raise error
+    model, last_digest = await archive.find_recoverable_model(job), job.info.version_digest
+    if last_digest in loss.discarded_digests:
+        return model
+    if model is None or not (
+        model.digest in (last_digest, *loss.remaining_digests)
+        or await archive.is_later_model(job, model.digest, loss.remaining_digests)
+    ):
+        raise error
+    return model
 
 
 async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: bool) -> PrivacyCosts | None:

@@ -101,10 +101,13 @@ class JobIndex:
     def archived_digests(self) -> dict[int, bytes]:
         return self._content.archived_digests
 
-    def get_series_id(self, job_id: str) -> str:
-        """Return the `series_id` of the job that an entry names, as of the last `read_jobs`."""
+    def get_job(self, job_id: str) -> IndexedJob | None:
+        """Return the job that an entry or the log's state names, as of the last `read_jobs`."""
         job_index = self._content.job_indexes.get(job_id)
-        return job_id if job_index is None else self._content.jobs[job_index].series_id
+        return None if job_index is None else self._content.jobs[job_index]
+
+    def get_series_id(self, job_id: str) -> str:
+        return job.series_id if (job := self.get_job(job_id)) else job_id
 
     async def read_jobs(self) -> list[IndexedJob]:
         """Read the entries since the previous call, and return all jobs, the oldest first.

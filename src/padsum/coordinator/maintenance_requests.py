@@ -47,13 +47,13 @@ class HandOverLeadership(Request, frozen=True):
 
 
 class ModelLoss(msgspec.Struct, frozen=True):
-    """What the operator accepts if the log's last model cannot be rebuilt.
+    """What the operator accepts for the jobs whose last models cannot be rebuilt.
 
-    Its job may return to the model `remaining_digest`, or end without a model if the last one is `discarded_digest`.
+    A job may return to one of `remaining_digests`, or end without a model if its last one is in `discarded_digests`.
     """
 
-    remaining_digest: bytes | None = None
-    discarded_digest: bytes | None = None
+    remaining_digests: tuple[bytes, ...] = ()
+    discarded_digests: tuple[bytes, ...] = ()
 
 
 class ForceRecovery(Request, frozen=True):

@@ -109,6 +109,6 @@ class ModelLoading:
 def describe_missing_model(error: BlobUnavailableError, job_number: int = 0) -> str:
     return (
         f"{f'in job {job_number}, ' if job_number else ''}the current model cannot be rebuilt: {error}; start a "
-        "coordinator that has that file, or copy it from a backup's blobs/ to data/replica/blobs/; `padsum recover` "
-        "returns to an earlier model instead"
+        "coordinator that has that file, or copy it from a backup's blobs/ to data/replica/blobs/; `padsum job stop` "
+        "ends only this job, and `padsum recover` returns to an earlier model instead, but ends all jobs"
     )

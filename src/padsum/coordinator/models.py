@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Set
 from weakref import WeakValueDictionary
 
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards, iterate_indexes
+from padsum.coordinator.log_reader import LogReader, iterate_indexes
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, set_default_label_policy
@@ -14,7 +14,7 @@ from padsum.learning.model import GlobalModel, create_model, create_signed_model
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory, apply_step
-from padsum.protocol.log import Entry, JobChanged, JobState, JobSummary, LogRecovered, LogState, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, JobState, JobSummary, LogState, RoundSaved
 from padsum.protocol.messages import Publish
 from padsum.protocol.model import Model
 from padsum.replication.errors import BlobUnavailableError
@@ -61,27 +61,6 @@ class ModelStore:
             history = await load_checkpoint(self._replica, job.checkpoint.digest, self.load_model)
             self.put_history(job_id, history, job.checkpoint.entry_index)
             return await self._replay_entries(job_id, job)
-
-    async def find_recoverable_model(self) -> Model | None:
-        return await find_recoverable_model(self._replica, self.load_model)
-
-    async def is_later_model(self, digest: bytes, earlier_digest: bytes | None) -> bool:
-        """Return whether the last job has logged `digest` after `earlier_digest`, since its last completed recovery."""
-        digests: list[bytes] = []
-        state = self._replica.state
-        async for entry in iterate_entries_backwards(
-            self._replica, max([1, *state.pruned_indexes.values()]), state.index
-        ):
-            if isinstance(body := entry.body, LogRecovered) and body.is_forced and digests:
-                # `earlier_digest` may be from the request for that recovery.
-                return False
-            if isinstance(body, RoundSaved | JobChanged):
-                if digests and digests[-1] == earlier_digest != body.model_digest:
-                    break
-                digests.append(body.model_digest)
-                if isinstance(body, JobChanged) and body.is_new_job:
-                    break
-        return digest in digests and digests[-1] == earlier_digest
 
     def put_history(self, job_id: str, history: ModelHistory, entry_index: int) -> None:
         self._histories[job_id] = history, entry_index
@@ -149,23 +128,6 @@ async def replay_entries(
     async for entry in iterate_indexes(log, indexes):
         history = await _apply_entry(log, history, entry, load_model)
     return history
-
-
-async def find_recoverable_model(
-    log: LogReader, load_model: ModelLoader, last_index: int | None = None
-) -> Model | None:
-    """Return the last model that the available blobs give, of the job at `last_index` or else of the latest one."""
-    last_index = last_index or log.state.index
-    async for entry in iterate_entries_backwards(log, max([1, *log.state.pruned_indexes.values()]), last_index):
-        body, history = entry.body, None
-        if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
-            with contextlib.suppress(BlobUnavailableError):
-                history = await load_checkpoint(log, body.model_digest, load_model)
-                async for later_entry in iterate_entries(log, entry.index + 1, last_index):
-                    history = await _apply_entry(log, history, later_entry, load_model)
-            if history is not None or (isinstance(body, JobChanged) and body.is_new_job):
-                return None if history is None else history.model
-    return None
 
 
 async def _apply_entry(log: LogReader, history: ModelHistory, entry: Entry, load_model: ModelLoader) -> ModelHistory:

@@ -13,7 +13,8 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.job_control import JobControl
-from padsum.coordinator.models import ModelStore, find_recoverable_model
+from padsum.coordinator.log_summary import predict_outcomes
+from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
@@ -25,7 +26,6 @@ from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel
 from padsum.masking.layout import choose_round_field
-from padsum.protocol.costs import JobCosts
 from padsum.protocol.log import JobState, RosterChanged
 from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
@@ -206,9 +206,9 @@ class OperatorService:
                 return await self.get_status(include_links, job_id)
             case requests.GetPeerExpiryTimes():
                 return get_peer_expiry_times()
-            case requests.GetLogSummary():
+            case requests.GetLogSummary(includes_jobs):
                 await self._replica.wait_until_running()
-                return await self._summarize_log()
+                return await self._summarize_log(includes_jobs)
             case requests.QueryRemainingLog(query):
                 await self._replica.wait_until_running()
                 if isinstance(query, maintenance_requests.GetLogPosition):
@@ -238,39 +238,13 @@ class OperatorService:
             # Every maintenance request is idempotent, so the next leader may get it again.
             raise NotLeaderError(str(error)) from None
 
-    async def _summarize_log(self) -> requests.LogSummary:
-        jobs = await self._remaining_archive.list_jobs()
-        summary = await self._replica.summarize_log(jobs)
-        with contextlib.suppress(PadsumError):
-            model = await find_recoverable_model(self._replica.remaining_log, self._models.load_model)
-            if jobs and model is None:
-                return replace(summary, has_model=await self._has_model_before_unconfirmed_entries())
-            summary = replace(summary, remaining_digest=None if model is None else model.digest)
-            if jobs and isinstance(model, GlobalModel):
-                earlier_round_count = None if model.digest == jobs[-1].version_digest else model.round_count
-                # The index knows these only if the job's last checkpoint is available.
-                job = replace(
-                    jobs[-1], name=model.job.name, job_id=model.progress.job_id, planned_round_count=model.job.rounds
-                )
-                summary = replace(summary, jobs=[*jobs[:-1], job], job_privacy=model.job.privacy)
-                state = self._replica.remaining_log.state
-                costs = state.privacy_costs.jobs.get(model.job_id, JobCosts())
-                return replace(
-                    summary,
-                    earlier_round_count=earlier_round_count,
-                    has_statistic=model.statistic is not None,
-                    has_open_costs=state.job_id == model.job_id and costs.state == "open",
-                )
-        return summary
-
-    async def _has_model_before_unconfirmed_entries(self) -> bool:
-        """A recovery drops an unconfirmed entry that lacks its blob, which helps only if the rest lacks no model."""
-        log, version = self._replica.remaining_log, self._replica.state.job.version
-        if version == log.state.job.version:
-            return False
-        return not version.digest or bool(
-            await find_recoverable_model(log, self._models.load_model, version.entry_index)
-        )
+    async def _summarize_log(self, includes_jobs: bool) -> requests.LogSummary:
+        replica, archive = self._replica, self._remaining_archive
+        if not includes_jobs:
+            return await replica.summarize_log()
+        jobs, summary = await archive.list_jobs(), await replica.summarize_log()
+        outcomes = await predict_outcomes(archive, replica.remaining_log.state, replica.state)
+        return replace(summary, jobs=jobs, outcomes=outcomes)
 
     async def _confirm_term(self, allows_unverified_log: bool = False) -> LeaderTerm:
         """Neither a deposed leader nor one whose log is contradicted or unverified may answer as if it were current."""

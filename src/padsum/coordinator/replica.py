@@ -15,7 +15,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.lineage import build_lineage
 from padsum.coordinator.local_log import LocalLogReader
-from padsum.coordinator.requests import JobInfo, LogSummary
+from padsum.coordinator.requests import LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
 from padsum.coordinator.scheduler_replication import ReplicateSchedulerState, SchedulerStateReplicator
 from padsum.coordinator.staleness import StalenessCheck
@@ -225,17 +225,16 @@ class RoundReplica(Replica[Entry, LogState]):
             )
             await self.wait_for_saved_commits()
 
-    async def summarize_log(self, jobs: list[JobInfo]) -> LogSummary:
+    async def summarize_log(self) -> LogSummary:
         """Describe the log with its unconfirmed entries, which a recovery commits."""
         unknown_entries, state = await self._witnesses.find_unknown_entries(), self._store.head_state
         self._advance_machine()
         return LogSummary(
             report=self._machine.view.own,
-            wall_time=None if state.job.version_entry is None else state.job.version_entry.wall_time,
-            round_id=state.job.version.round_id,
-            jobs=jobs,
+            wall_time=None if state.version_entry is None else state.version_entry.wall_time,
+            round_id=state.version.round_id,
             unknown_entries=unknown_entries,
-            witnessed_task_ids=set[str]().union(*self._witnessed_job_ids.values()),
+            witnessed_job_ids=set[str]().union(*self._witnessed_job_ids.values()),
         )
 
     async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:

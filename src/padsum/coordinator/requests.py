@@ -161,7 +161,9 @@ class QueryRemainingLog(BaseRequest, frozen=True):
 
 
 class GetLogSummary(BaseRequest, frozen=True):
-    """Any coordinator replies with a LogSummary."""
+    """Any coordinator replies with a LogSummary. Its `jobs` and `outcomes` take a replay of each unfinished job."""
+
+    includes_jobs: bool = False
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
@@ -228,27 +230,35 @@ class JobInfo(msgspec.Struct, frozen=True):
         return self.status in ("queued", "running", "paused") and not self.is_finished
 
 
-class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_task_ids`.
+class JobOutcome(msgspec.Struct, frozen=True):
+    """What a forced recovery does to `job`. With `is_ended`, it stops the job and marks its costs as lost.
 
-    `wall_time` and `round_id` are those of the last model version. `job_privacy` is the last job's, if readable.
-    If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
-    `remaining_digest` is that of its last model that can be rebuilt. `has_statistic` describes that model.
-    With `has_open_costs`, a recovery marks the last job's costs as lost, even if an upgrade has stopped that job.
+    If the last model needs a lost blob, the job returns to `earlier_round_count`, or else `has_model` is false.
+    `remaining_digest` is that of its last model that can be rebuilt. `privacy` and `has_statistic` describe that model.
+    """
+
+    job: JobInfo
+    is_ended: bool
+    has_model: bool = True
+    earlier_round_count: int | None = None
+    remaining_digest: bytes | None = None
+    privacy: PrivacySettings | None = None
+    has_statistic: bool = False
+
+
+class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_job_ids`.
+
+    `wall_time` is that of the last saved round or job change, and `round_id` is the highest version of any job.
     """
 
     report: Report
     wall_time: float | None
     round_id: int
-    jobs: list[JobInfo]
-    job_privacy: PrivacySettings | None = None
-    has_model: bool = True
-    has_statistic: bool = False
-    has_open_costs: bool = False
-    earlier_round_count: int | None = None
-    remaining_digest: bytes | None = None
+    jobs: list[JobInfo] = []
+    outcomes: list[JobOutcome] = []
     unknown_entries: tuple[Entry, ...]
-    witnessed_task_ids: set[str]
+    witnessed_job_ids: set[str]
 
 
 class StartedJob(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from padsum.coordinator.maintenance_requests import PruneScope
 from padsum.coordinator.replica import RoundReplica
 from padsum.errors import PadsumError
 from padsum.protocol.errors import LogError
-from padsum.protocol.log import AggregatesPruned, JobArchived
+from padsum.protocol.log import AggregatesPruned, JobArchived, get_blob_digests
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import BlobUnavailableError
 from padsum.tasks import unwrap_task_errors
@@ -32,7 +32,8 @@ async def prune_aggregates(replica: RoundReplica, archive: Archive, scope: Prune
     with contextlib.suppress(OSError, PadsumError):
         await archive.job_index.save_file(min_entry_count=1)
     jobs = await _select_jobs(archive, scope)
-    await commit_prunes(replica, archive, plan_prunes(jobs, replica.state.pruned_indexes, scope))
+    prunes = plan_prunes(jobs, replica.state.pruned_indexes, scope)
+    await commit_prunes(replica, archive, [prune for prune in prunes if await _has_checkpoint(replica, prune)])
     return max((prune.checkpoint_round_id for prune in _find_prunes(jobs, replica.state.pruned_indexes)), default=0)
 
 
@@ -40,6 +41,18 @@ async def free_disk_space(replica: RoundReplica, archive: Archive, scope: PruneS
     await replica.wait_until_running()
     for prune in plan_prunes(await _select_jobs(archive, scope), replica.state.pruned_indexes, scope):
         await replica.release_blobs_if_full(prune.checkpoint_index)
+
+
+async def _has_checkpoint(replica: RoundReplica, prune: AggregatesPruned) -> bool:
+    """Without it, the job's models follow only from the blobs that `prune` would release."""
+    (entry,) = await replica.read_entries(prune.checkpoint_index, 1)
+    try:
+        for digest in get_blob_digests(entry.body)[-1:]:
+            await replica.read_blob(digest)
+    except BlobUnavailableError as error:
+        logger.warning("job_id=%s is not pruned, because its checkpoint is unavailable: %s", prune.job_id, error)
+        return False
+    return True
 
 
 async def _select_jobs(archive: Archive, scope: PruneScope) -> list[IndexedJob]:

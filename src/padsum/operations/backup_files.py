@@ -166,23 +166,22 @@ async def find_missing_final_blobs(backup: BackupLog, store: RoundStore) -> dict
 
 
 async def list_damaged_jobs(backup: BackupLog, entries: Collection[Entry]) -> list[IndexedJob]:
-    """Return the jobs whose last model needs a blob of one of `entries`. `backup` has their log."""
-    jobs = await JobIndex(backup, backup.directory).read_jobs() if entries else ()
-    return [job for job in jobs if any(map(job.needs_entry, entries))]
+    """Of the unfinished jobs and the latest one, return those whose last model needs a blob of `entries`."""
+    jobs = await JobIndex(backup, backup.directory).read_jobs() if entries else []
+    return [job for job in jobs if (job is jobs[-1] or not job.has_ended) and any(map(job.needs_entry, entries))]
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
-    """Return the damaged archived models, and the damaged blobs before both a forced recovery and a checkpoint."""
+    """Return the damaged blobs of earlier jobs that have ended, and those before a forced recovery and a checkpoint."""
     state, log_format = store.state, store.log_format
 
-    def is_superseded(entry: Entry) -> bool:
-        return entry.index < (log_format.get_checkpoint_index(state, log_format.get_series_id(entry)) or state.index)
+    def is_lost(entry: Entry) -> bool:
+        job = state.jobs.get(job_id := log_format.get_series_id(entry))
+        if job is None or log_format.is_permanent(entry) or (job.is_ended and job_id != state.job_id):
+            return True
+        return entry.term < state.forced_recovery_term and entry.index < job.checkpoint.entry_index
 
-    return {
-        digest: entry
-        for digest, entry in store.damaged_blobs.items()
-        if log_format.is_permanent(entry) or (entry.term < state.forced_recovery_term and is_superseded(entry))
-    }
+    return {digest: entry for digest, entry in store.damaged_blobs.items() if is_lost(entry)}
 
 
 def describe_damage(store: RoundStore, backup_directory: Path, max_lost_count: int) -> str | None:

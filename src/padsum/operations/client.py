@@ -242,10 +242,12 @@ class OperatorClient:
                 raise NoLeaderError(f"no coordinator leads: {problem}" if problem else "the leader does not answer")
             await asyncio.sleep(LEADER_RETRY_S)
 
-    async def get_log_summaries(self) -> dict[int, requests.LogSummary]:
+    async def get_log_summaries(self, includes_jobs: bool = False) -> dict[int, requests.LogSummary]:
         """The logs are compared here, because the coordinators may not reach each other."""
         # A restored coordinator reads its whole log to list the jobs.
-        summaries = await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
+        summaries = await self.call_all(
+            requests.GetLogSummary(includes_jobs), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S
+        )
         positions = {summary.report.local.lineage.last_model_entry.position for summary in summaries.values()}
         positions |= {
             build_entry_summary(entry).position for item in summaries.values() for entry in item.unknown_entries

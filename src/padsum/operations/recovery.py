@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
-from padsum.coordinator.requests import JobInfo, ListJobs, LogSummary
+from padsum.coordinator.requests import JobInfo, JobOutcome, ListJobs, LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
-from padsum.learning.job import PrivacySettings
 from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
@@ -26,7 +25,7 @@ from padsum.operations.client import (
     select_summary,
 )
 from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
-from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
+from padsum.protocol.log import JobChanged, JobScheduled, RoundClosed, RoundSaved
 from padsum.replication.errors import ReplicationError
 from padsum.replication.machine.ordering import lacks_entry
 from padsum.replication.machine.recovery import build_permit, get_majority
@@ -50,27 +49,31 @@ class RecoveryPlan(Struct, frozen=True):
         return build_permit(self.kept.report, [summary.report for summary in self.summaries])
 
     @property
-    def discards_job(self) -> bool:
-        """Whether no model of the last job remains."""
-        return not self.kept.has_model
+    def discarded_jobs(self) -> list[JobInfo]:
+        """The jobs of which no model remains."""
+        return [outcome.job for outcome in self.kept.outcomes if not outcome.has_model]
 
     @property
-    def ended_job(self) -> JobInfo | None:
-        """The job that the recovery ends, as of its last model that remains."""
-        if not self.kept.jobs or self.discards_job:
-            return None
-        if (job := self.kept.jobs[-1]).status in ("stopped", "ended") and not self.kept.has_open_costs:
-            return None
-        round_count = self.kept.earlier_round_count
-        return job if round_count is None else replace(job, round_count=round_count)
+    def ended_jobs(self) -> list[JobInfo]:
+        """The other jobs that the recovery ends, each as of its last model that remains."""
+        return [
+            item.job if item.earlier_round_count is None else replace(item.job, round_count=item.earlier_round_count)
+            for item in self.kept.outcomes
+            if item.is_ended and item.has_model
+        ]
+
+    @property
+    def loses_model(self) -> bool:
+        return any(not item.has_model or item.earlier_round_count is not None for item in self.kept.outcomes)
 
     @property
     def model_loss(self) -> ModelLoss:
-        return ModelLoss(self.kept.remaining_digest, self.kept.jobs[-1].version_digest if self.discards_job else None)
+        remaining_digests = tuple(item.remaining_digest for item in self.kept.outcomes if item.remaining_digest)
+        return ModelLoss(remaining_digests, tuple(job.version_digest for job in self.discarded_jobs))
 
 
 async def plan_recovery(client: OperatorClient, may_discard_job: bool = False) -> RecoveryPlan:
-    summaries = await client.get_log_summaries()
+    summaries = await client.get_log_summaries(includes_jobs=True)
     if len(summaries) < get_majority(len(client.coordinators)):
         raise ReplicationError(
             f"only {len(summaries)} of {len(client.coordinators)} coordinators answer: start replacements first, "
@@ -78,9 +81,10 @@ async def plan_recovery(client: OperatorClient, may_discard_job: bool = False) -
         )
     kept = select_summary(summaries.values())
     plan = RecoveryPlan(kept, list(summaries.values()), client.coordinators.keys() - summaries.keys())
-    if plan.discards_job and not may_discard_job:
+    if plan.discarded_jobs and not may_discard_job:
+        names = format_ids("job", [job.number for job in plan.discarded_jobs])
         raise ReplicationError(
-            f"no reachable coordinator has an intact model of the last job in the log of coordinator "
+            f"no reachable coordinator has an intact model of {names} in the log of coordinator "
             f"{kept.report.replica_id}: start one that has it, or restore a backup there; if none has it, pass "
             "--discard-job"
         )
@@ -97,38 +101,20 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if plan.absent_ids:
         lines.append(f"- The log of {format_ids('coordinator', plan.absent_ids)} could not be read, and may have some.")
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
-    if plan.discards_job:
+    for outcome in kept.outcomes:
+        lines += _describe_outcome(outcome)
+    has_lost_job = bool(plan.discarded_jobs or _list_lost_jobs(plan))
+    if has_lost_job or plan.ended_jobs:
         lines.append(
-            f"Job {kept.jobs[-1].number} is discarded, because no reachable coordinator has a model of it. Its privacy "
-            "budget stays spent. Hospitals keep their last model: see `padsum job list BUNDLE` and "
-            "`padsum export BUNDLE --job ID`."
+            "Privacy: a hospital whose daemon has run since it joined an ended job counts its own uploads. Any other "
+            "one that has joined counts the job's whole budget until it runs `padsum site confirm-ledger`."
         )
-    elif kept.earlier_round_count is not None:
-        job = kept.jobs[-1]
-        lines.append(
-            f"Job {job.number} ({job.name!r}) ends after {kept.earlier_round_count} of {job.planned_round_count} "
-            f"rounds, because no reachable coordinator has the files of its model after {job.round_count} rounds."
-        )
-    elif ended := plan.ended_job:
-        lines.append(
-            f"Job {ended.number} ({ended.name!r}) ends after {ended.round_count} of {ended.planned_round_count} "
-            "rounds. A new job can continue from its model."
-        )
-    if plan.discards_job or plan.ended_job or _list_lost_jobs(plan):
-        lines.append(_describe_privacy_cost(kept.job_privacy if plan.ended_job else None))
-        may_use_statistic = plan.discards_job or _list_lost_jobs(plan) or kept.jobs[-1].statistic_key
-        if may_use_statistic and not kept.has_statistic:
+        may_use_statistic = has_lost_job or any(job.statistic_key for job in plan.ended_jobs)
+        if may_use_statistic and not any(outcome.has_statistic for outcome in kept.outcomes):
             lines.append(
                 "Features: hospitals release the feature statistic only once. If only lost models have it, "
                 "all later jobs train unwhitened."
             )
-    keeps_job = bool(kept.jobs) and not plan.discards_job
-    if keeps_job and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
-        lines.append(
-            "A hospital that has a later model of that job keeps it: "
-            f"`padsum export BUNDLE --job {job.job_id}.replaced`. If it stays offline until the next job, "
-            "omit `.replaced`."
-        )
     # The job IDs are the hospitals' texts.
     return list(map(replace_control_characters, lines))
 
@@ -150,7 +136,7 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
         if any(status.is_forcing for status in deciding):
             idle_since = now
         elif problem is None:
-            if is_forced and (plan.discards_job or plan.kept.earlier_round_count is not None):
+            if is_forced and plan.loses_model:
                 await _wait_for_model(client, plan)
             return is_forced
         elif now > idle_since + FORCE_DURATION_S:
@@ -209,14 +195,48 @@ async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
         )
 
 
+def _describe_outcome(outcome: JobOutcome) -> Iterator[str]:
+    job, privacy, earlier_count = outcome.job, outcome.privacy, outcome.earlier_round_count
+    if not outcome.has_model:
+        yield (
+            f"Job {job.number} is discarded, because no reachable coordinator has a model of it. Its privacy "
+            "budget stays spent. Hospitals keep their last model: see `padsum job list BUNDLE` and "
+            "`padsum export BUNDLE --job ID`."
+        )
+        return
+    name = f"Job {job.number} ({job.name!r})"
+    if job.status == "queued":
+        yield f"{name} stays queued, and starts once a slot is free."
+        return
+    has_budget = outcome.is_ended and privacy is not None and privacy.enabled
+    budget = f" Its whole budget is epsilon {privacy.epsilon:g}." if privacy and has_budget else ""
+    if earlier_count is not None:
+        yield (
+            f"{name} ends after {earlier_count} of {job.planned_round_count} rounds, because no reachable "
+            f"coordinator has the files of its model after {job.round_count} rounds.{budget}"
+        )
+    elif outcome.is_ended:
+        yield (
+            f"{name} ends after {job.round_count} of {job.planned_round_count} rounds. "
+            f"A new job can continue from its model.{budget}"
+        )
+    if job.job_id and (earlier_count is not None or not job.is_finished):
+        yield (
+            "  A hospital that has a later model of that job keeps it: "
+            f"`padsum export BUNDLE --job {job.job_id}.replaced`. If it stays offline until the next job, "
+            "omit `.replaced`."
+        )
+
+
 def _describe_other_logs(plan: RecoveryPlan) -> Iterator[str]:
     ids_by_text: dict[str, list[int]] = {}
     for summary in plan.summaries:
         if lacks_entry(plan.kept.report.local, summary.report.local.lineage.last_model_entry):
             text = f"ends at {format_wall_time(summary.wall_time or 0.0)}, with round {summary.round_id}"
-            if summary.jobs:
-                job = summary.jobs[-1]
-                text += f" and job {job.number} ({job.name!r}) {job.status} after {job.round_count} rounds"
+            kept_versions = {(job.version_digest, job.status) for job in plan.kept.jobs}
+            for job in summary.jobs:
+                if (job.version_digest, job.status) not in kept_versions:
+                    text += f" and job {job.number} ({job.name!r}) {job.status} after {job.round_count} rounds"
             ids_by_text.setdefault(text, []).append(summary.report.replica_id)
     for text, replica_ids in ids_by_text.items():
         names = format_ids("coordinator", replica_ids)
@@ -238,7 +258,10 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
             break
     # A hospital presents only its latest entry, which may have no round ID.
     if entries and not isinstance(body := (entry := entries[0]).body, RoundSaved | RoundClosed):
-        description = f"the job as {body.status}" if isinstance(body, JobChanged) else f"log entry {entry.index}"
+        description = f"log entry {entry.index}"
+        if isinstance(body, JobChanged | JobScheduled):
+            name = next((f"job {job.number}" for job in kept.jobs if job.job_id == body.job_id), "a job")
+            description = f"{name} as {body.status}"
         line = f"- Hospitals have seen {description}, at {format_wall_time(entry.wall_time)}."
         if entry.index > (last_index := kept.report.local.last.index) + 1:
             line += f" That is entry {entry.index}; the remaining log ends at {last_index}. Rounds between are lost."
@@ -246,9 +269,10 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
 
 
 def _list_lost_jobs(plan: RecoveryPlan) -> list[str]:
-    """Return the IDs of the hospitals' jobs that the remaining log lacks. A task ID starts with one, before a dot."""
-    job_ids = {task_id.partition(".")[0] for summary in plan.summaries for task_id in summary.witnessed_task_ids}
-    return sorted(job_ids - {job.job_id for job in plan.kept.jobs})
+    """Return the IDs of the hospitals' jobs that the remaining log lacks."""
+    job_ids = set[str]().union(*(summary.witnessed_job_ids for summary in plan.summaries))
+    known_jobs = (*plan.kept.jobs, *(outcome.job for outcome in plan.kept.outcomes))
+    return sorted(filter(None, job_ids - {job.job_id for job in known_jobs}))
 
 
 def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:
@@ -257,11 +281,3 @@ def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:
             f"- The job with ID {job_id} is lost, and its privacy budget stays spent. "
             f"A hospital can still run `padsum export BUNDLE --job {job_id}`."
         )
-
-
-def _describe_privacy_cost(privacy: PrivacySettings | None) -> str:
-    budget = f", epsilon {privacy.epsilon:g} for the last one," if privacy and privacy.enabled else ""
-    return (
-        "Privacy: a hospital whose daemon has run since it joined an ended job counts its own uploads. Any other one "
-        f"that has joined counts the job's whole budget{budget} until it runs `padsum site confirm-ledger`."
-    )

@@ -1,0 +1,82 @@
+"""A large blob is replicated ahead of its entry, so that other jobs' entries do not wait for it."""
+
+import asyncio
+import threading
+
+import pytest
+
+from padsum import storage
+from padsum.coordinator.round_log import RoundLogFormat
+from padsum.errors import PadsumError
+from padsum.protocol.log import JobChanged, JobSchedule, JobScheduled, RoundSaved
+from padsum.protocol.signing import compute_digest
+from padsum.replication.staging import MIN_STAGED_BYTES
+from padsum.replication.store import ReplicaStore
+from tests.replication.test_store import build_record
+from tests.support.waiting import wait_until_async
+
+LARGE_BLOB = bytes(MIN_STAGED_BYTES)
+LARGE_START = JobChanged("running", DIGEST := compute_digest(LARGE_BLOB), True, "large")
+
+
+async def wait_for_copies(cluster):
+    paths = [cluster.get_blob_path(key, DIGEST) for key in cluster.replicas]
+    await wait_until_async(lambda: all(path.exists() for path in paths), "all replicas had the blob")
+    assert all(path.read_bytes() == LARGE_BLOB for path in paths)
+
+
+async def test_small_job_commits_while_every_disk_writes_a_large_blob(cluster, monkeypatch):
+    def write_blocking(path, data, write_durably=storage.write_durably):
+        if data == LARGE_BLOB and path.name != "probe":
+            written_paths.append(path)
+            may_write.wait()
+        write_durably(path, data)
+
+    written_paths, may_write = [], threading.Event()
+    await cluster.stop()
+    monkeypatch.setattr(storage, "write_durably", write_blocking)
+    cluster.start()
+    await cluster.wait_until_healthy()
+    _, leadership = await cluster.find_leader()
+    large = asyncio.create_task(leadership.commit(LARGE_START, [LARGE_BLOB]))
+    pause = asyncio.create_task(leadership.commit(JobScheduled("large", "paused", JobSchedule())))
+    try:
+        await wait_until_async(lambda: len(written_paths) == 3, "all replicas wrote the blob")
+        small = asyncio.create_task(leadership.commit(JobChanged("running", compute_digest(b"a"), True, "a"), [b"a"]))
+        await wait_until_async(small.done, "the small job's entry was committed")
+    finally:
+        may_write.set()
+
+    assert small.result().index < (await large).index < (await pause).index
+    await wait_for_copies(cluster)
+    assert len(written_paths) == 3
+
+
+async def test_append_is_repeated_with_the_blob_if_the_staged_one_is_gone(cluster, monkeypatch):
+    monkeypatch.setattr(ReplicaStore, "stage_blobs", lambda *_: asyncio.sleep(0))
+    await cluster.wait_until_healthy()
+    _, leadership = await cluster.find_leader()
+    await leadership.commit(LARGE_START, [LARGE_BLOB])
+    await wait_for_copies(cluster)
+
+
+@pytest.mark.parametrize(
+    ("body", "blobs"),
+    [(LARGE_START, [b"other"]), (LARGE_START, []), (RoundSaved(1, (1,), 1, DIGEST, b"", False), [LARGE_BLOB])],
+    ids=["wrong digest", "missing blob", "invalid aggregate"],
+)
+async def test_invalid_blobs_are_not_staged(tmp_path, body, blobs):
+    async with ReplicaStore(tmp_path, RoundLogFormat()) as store:
+        with pytest.raises(PadsumError):
+            await store.stage_blobs(build_record(store.state, body=body).entry, blobs)
+        assert not storage.list_directory(store.blobs.staging_directory)
+
+
+async def test_staged_blob_stays_for_its_entry_but_not_past_a_restart(tmp_path):
+    async with ReplicaStore(tmp_path, RoundLogFormat()) as store:
+        await store.stage_blobs(build_record(store.state, body=LARGE_START).entry, [LARGE_BLOB])
+        await store.delete_staged_blobs()
+        assert storage.list_directory(store.blobs.staging_directory)
+    async with ReplicaStore(tmp_path, RoundLogFormat()) as store:
+        await store.delete_staged_blobs()
+        assert not storage.list_directory(store.blobs.staging_directory)
