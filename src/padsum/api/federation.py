@@ -14,7 +14,7 @@ from padsum.api.calls import PathLike, call_coordinators, check_output_path, rea
 from padsum.api.models import save_model
 from padsum.config.toml import build_table, convert_table, merge_tables
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.requests import JobInfo, NoJobError
 from padsum.errors import PadsumError
 from padsum.learning.assumptions import Prevalence
 from padsum.learning.job import JobSpec
@@ -25,6 +25,7 @@ from padsum.learning.weights import Weights
 from padsum.operations import job_list, jobs, results
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.continuation import change_job
+from padsum.operations.job_selection import select_job
 from padsum.protocol.log import JobStatus
 from padsum.replication.messages import ReplicationStatus
 
@@ -82,8 +83,9 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf, job: str | No
     The coordinators must answer at the start; a later outage only delays the result.
     """
     deadline, recovery_term = time.monotonic() + timeout_s, _read_recovery_term(directory)
-    selected = call_coordinators(directory, lambda client: results.find_job(client, job))
-    return _poll_job(directory, selected, recovery_term, deadline, timeout_s)
+    if not (known_jobs := call_coordinators(directory, lambda client: client.list_jobs())):
+        raise NoJobError
+    return _poll_job(directory, select_job(known_jobs, job), recovery_term, deadline, timeout_s)
 
 
 def _poll_job(directory: PathLike, job: JobInfo, recovery_term: int, deadline: float, timeout_s: float) -> JobProgress:

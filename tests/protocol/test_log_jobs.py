@@ -1,0 +1,42 @@
+"""The log's state with many jobs."""
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.protocol import log
+from padsum.protocol.errors import LogError
+from tests.protocol.test_log import JOB_ID, apply_bodies, close_round, extend_log, save_round
+
+
+def add_job(job_id, status="running", **summary):
+    return log.JobChanged(status, b"model", True, job_id, log.JobSummary(**summary))
+
+
+def list_cost_states(state):
+    return {job_id: costs.state for job_id, costs in state.privacy_costs.jobs.items()}
+
+
+def test_start_closes_only_the_costs_of_finished_jobs():
+    state = apply_bodies(add_job("b2"), close_round(1), replace(save_round(1), is_last=True), add_job("c3", "queued"))
+    assert state.jobs[JOB_ID].is_ended and list_cost_states(state) == {JOB_ID: "open", "b2": "open"}
+    extension = replace(add_job(JOB_ID), is_new_job=False)
+    assert extend_log(state, extension).jobs[JOB_ID].is_running
+    state = extend_log(state, replace(add_job("c3"), is_new_job=False))
+    assert list_cost_states(state) == {JOB_ID: "closed", "b2": "open", "c3": "open"}
+    with pytest.raises(LogError, match="cannot be extended"):
+        extend_log(state, extension)
+
+
+@pytest.mark.parametrize(
+    ("model_bytes", "expected_count"), [(1000, log.MAX_ENDED_JOB_COUNT), (log.MAX_ENDED_MODEL_BYTES // 2, 2)]
+)
+def test_state_keeps_all_unfinished_jobs_but_only_the_last_ended_ones(model_bytes, expected_count):
+    state, ended_ids = apply_bodies(close_round(2), save_round(2)), [f"e{index}" for index in range(100)]
+    for job_id in ended_ids:
+        start = add_job(job_id, model_bytes=model_bytes)
+        state = extend_log(state, start, replace(start, status="stopped", is_new_job=False))
+    state = extend_log(state, add_job("f1"))
+    assert list(state.jobs) == [JOB_ID, *ended_ids[-expected_count:], "f1"]
+    assert state.version == log.ModelVersion(2, state.index, b"model")
+    with pytest.raises(LogError, match="already been started"):
+        extend_log(state, add_job(ended_ids[0]))
