@@ -113,6 +113,22 @@ def test_report_of_an_outsider_does_not_restore_a_trunks_reserved_key():
     assert build_network(table).group_stock_bytes[-1] == 7000
 
 
+def test_hospital_reports_only_its_own_groups():
+    table = StockTable(TWO_REGIONS)
+    report_links(table, 0, group_bytes={"device of hospital 0": 500, "device of hospital 1": 0})
+
+    assert build_network(table).group_stock_bytes[:2].tolist() == [500, math.inf]
+
+
+def test_pool_no_longer_limits_a_site_that_has_begun_to_buffer():
+    table = StockTable(TWO_REGIONS)
+    report_links(table, 0, group_bytes={"device of hospital 0": 0, "trunk 1": 0})
+    report_links(table, 1, now=9.0, group_bytes={"trunk 1": 700})
+    report_links(table, 0, now=10.0, buffered_bytes=5000)
+
+    assert build_network(table).group_stock_bytes[[0, -1]].tolist() == [math.inf, 700]
+
+
 def test_idle_link_in_a_group_does_not_count_as_full():
     table = StockTable(SharedCapacity(trunks=TWO_REGIONS.trunks))
     for now in range(20):

@@ -22,6 +22,7 @@ class GroupTable:
         self._demands: dict[Hashable, LinkDemand] = {}
         # By group name. The stock is the reported one, less the pads of later rounds.
         self._stock_bytes: dict[str, float] = {}
+        self._reported_at: dict[str, float] = {}
         self._used_bytes: dict[str, float] = {}
         self._demanded_bytes: defaultdict[str, float] = defaultdict(float)
 
@@ -64,12 +65,21 @@ class GroupTable:
             np.minimum(rates, trunk.bytes_per_s, out=rates, where=np.isin(peer_ids, far_ids))
         return rates
 
-    def record_report(self, group_bytes: Mapping[str, float], debits: Sequence[Mapping[str, float]]) -> None:
+    def record_report(
+        self, hospital_id: int, group_bytes: Mapping[str, float], debits: Sequence[Mapping[str, float]], now: float
+    ) -> None:
         """`debits` are those of the rounds that may have drawn their key before or after the sample."""
-        for name, value in group_bytes.items():
-            reported_bytes = value if 0 < value < math.inf else 0.0
+        for name in self._list_names(hospital_id) & group_bytes.keys():
+            self._reported_at[name] = now
+            reported_bytes = group_bytes[name] if 0 < group_bytes[name] < math.inf else 0.0
             min_bytes = reported_bytes - sum(debit.get(name, 0.0) for debit in debits)
             self._stock_bytes[name] = min(max(self._stock_bytes.get(name, 0.0), min_bytes), reported_bytes)
+
+    def forget_pools(self, hospital_id: int, reported_before: float) -> None:
+        """Forget the stock of the hospital's groups that nobody reports any more. Their key is now buffered."""
+        for name in self._list_names(hospital_id) & self._reported_at.keys() if self._reported_at else ():
+            if self._reported_at[name] < reported_before:
+                del self._reported_at[name], self._stock_bytes[name]
 
     def subtract_pads(self, lower_ids: Indexes, higher_ids: Indexes, pad_bytes: int) -> dict[str, float]:
         """Debit a round with one pad per pair of IDs, and return the debits by group name."""
@@ -106,6 +116,10 @@ class GroupTable:
 
     def list_groups(self, hospital_ids: Sequence[int]) -> tuple[CapacityGroup, ...]:
         return self._capacity.list_groups(hospital_ids, self._draw_limits)
+
+    def _list_names(self, hospital_id: int) -> set[str]:
+        groups = self.list_groups([hospital_id])
+        return {item.name for item in groups if hospital_id in item.side_a or hospital_id in (item.side_b or ())}
 
     def _build_index(self, hospital_ids: Indexes, hub_count: int) -> GroupIndex:
         return GroupIndex(self.list_groups(hospital_ids.tolist()), hospital_ids, hub_count)

@@ -116,7 +116,8 @@ def find_excluded_hospitals(
     The planner avoids stripe counts that would slow all others. A hospital that is in none of `recent_layouts` is
     therefore returned too, with the links that it lacks for the least demanding of them.
     """
-    holder_count = list_shapes(network, network.hub_count, policy, failures).holder_count
+    non_hub_count = len(network.hospital_ids) - network.hub_count
+    holder_count = list_shapes(network.hub_count, policy, failures, non_hub_count).holder_count
     yields = failures.compute_yields(holder_count, policy.collusion_threshold)
     # Rounds with fewer spares are lost too often to be planned for one hospital's sake.
     min_share_count = policy.collusion_threshold + int(np.argmax(2 * yields >= yields.max())) + 1

@@ -212,7 +212,9 @@ class StockTable:
                 for key, item in self._reservations.items()
                 if key in undrawn_ids or hospital_id not in item.member_ids
             ]
-            self.groups.record_report(stock.group_bytes, group_debits)
+            self.groups.record_report(hospital_id, stock.group_bytes, group_debits, now)
+        elif stock.buffered_bytes:
+            self.groups.forget_pools(hospital_id, now - max_age_s)
         peers = np.asarray(peer_ids, dtype=np.intp)
         if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
