@@ -1,5 +1,6 @@
 """The log's state with many jobs."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -40,3 +41,13 @@ def test_state_keeps_all_unfinished_jobs_but_only_the_last_ended_ones(model_byte
     assert state.version == log.ModelVersion(2, state.index, b"model")
     with pytest.raises(LogError, match="already been started"):
         extend_log(state, add_job(ended_ids[0]))
+
+
+@pytest.mark.xfail(strict=True, reason="the state keeps the privacy costs of every ended job")
+def test_state_does_not_grow_with_ended_jobs():
+    state, sizes_bytes = apply_bodies(), []
+    for index in range(600):
+        start = add_job(f"{index:016x}")
+        state = extend_log(state, start, replace(start, status="stopped", is_new_job=False))
+        sizes_bytes.append(len(msgspec.msgpack.encode(state)))
+    assert sizes_bytes[599] < 1.05 * sizes_bytes[299]

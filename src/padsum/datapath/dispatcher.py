@@ -278,13 +278,14 @@ class Dispatcher:
 
     def _is_load_balanced(self) -> bool | None:
         leader, roster = self._leader, self._leader.sessions.roster
-        if (
-            self._balancer.is_upload_bound is None
-            and leader.job.history is not None
-            and not leader.job.timing.straggler_timeout_s
-        ):
-            upload_bytes = leader.job.history.model.task.length * len(roster.hospitals)
-            self._balancer.estimate_load(upload_bytes, self._get_round_trips())
+        if self._balancer.is_upload_bound is None:
+            upload_sizes_bytes = [
+                job.history.model.task.length * len(job.subscriptions.cohort_ids)
+                for job in leader.jobs.values()
+                if job.history is not None and job.is_running(leader.state) and not job.timing.straggler_timeout_s
+            ]
+            if upload_sizes_bytes:
+                self._balancer.estimate_load(max(upload_sizes_bytes), self._get_round_trips())
         return self._balancer.is_load_balanced(len(roster.hospitals), bool(roster.aggregator_ids))
 
     def _find_target(self, hospital_id: int, name: str, now: float) -> str:
