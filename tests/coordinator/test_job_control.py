@@ -219,3 +219,17 @@ async def test_budget_check_covers_only_the_cohort_and_counts_queued_jobs():
             replies.append(await control.start_job(requests.StartJob(model.serialize(), is_dry_run=True)))
     assert [(reply.status, len(reply.warnings)) for reply in replies] == [("queued", 1), ("queued", 0)]
     assert memory_log.state.index == index
+
+
+async def test_concurrent_starts_do_not_share_one_budget():
+    async with run_term(MemoryLog()) as control:
+        models = [await create_job(control) for _ in range(3)]
+        report_budgets(control, 2.5 * models[0].progress.budget)
+        with mock.patch.object(control.term, "commit_change", lambda *_: asyncio.Future()):
+            starts = [asyncio.create_task(control.start_job(requests.StartJob(item.serialize()))) for item in models]
+            [refused], pending = await asyncio.wait(starts, timeout=10, return_when=asyncio.FIRST_COMPLETED)
+        assert "lifetime_epsilon" in str(refused.exception())
+        for task in pending:
+            task.cancel()
+        await asyncio.wait(pending)
+        await start_job(control)

@@ -22,6 +22,8 @@ MAX_LISTED_HOSPITAL_COUNT = 20
 class Admission:
     def __init__(self, leader: Leader, policy: Policy, settings: RoundSettings) -> None:
         self._leader, self._policy, self._settings = leader, policy, settings
+        # By job ID, between `check_start` and `end_start`. No hospital has reserved their budgets yet.
+        self._starting_jobs: dict[str, JobProgress] = {}
 
     async def check_start(self, model: GlobalModel, schedule: JobSchedule) -> tuple[list[str], list[str]]:
         """Also return a note on each check that has passed."""
@@ -33,12 +35,16 @@ class Admission:
         if not (budget_warnings := self._check_budgets(model.progress, 0.0)) and job.privacy.enabled:
             count = len(cohort_ids & sessions.budgets.keys())
             notes.append(f"Of its {len(cohort_ids)} hospitals, {count} are connected and have the privacy budget.")
+        self._starting_jobs[model.job_id] = model.progress
         if (key_warnings := await self._check_key(model.progress, schedule)) is None:
             notes.append("No key link has reported its rate yet, so it is unknown whether the job fits.")
         elif not key_warnings:
             count = sum(item.is_running for item in self._leader.state.jobs.values())
             notes.append(f"It fits the key links{f', beside {count} running' if count else ''}.")
         return warnings + budget_warnings + (key_warnings or []), notes
+
+    def end_start(self, job_id: str) -> None:
+        self._starting_jobs.pop(job_id, None)
 
     async def check_update(self, previous: GlobalModel, model: GlobalModel) -> list[str]:
         warnings, job = [], self._leader.state.get_job(model.job_id)
@@ -59,10 +65,11 @@ class Admission:
         return []
 
     def _list_jobs(self) -> list[JobProgress]:
-        """Return the jobs that the leader serves, in the order of the log."""
+        """Return the jobs that the leader serves, in the order of the log, and then those that are starting."""
         jobs = filter(None, map(self._leader.jobs.get, self._leader.state.jobs))
         models = (job.history and job.history.model for job in jobs)
-        return [model.progress for model in models if isinstance(model, GlobalModel)]
+        served_jobs = {model.job_id: model.progress for model in models if isinstance(model, GlobalModel)}
+        return list((served_jobs | self._starting_jobs).values())
 
     async def _check_key(self, progress: JobProgress, schedule: JobSchedule) -> list[str] | None:
         """Return None if the links' capacity is unknown."""
@@ -82,7 +89,7 @@ class Admission:
         for other in self._list_jobs():
             job = state.get_job(other.job_id)
             for key in () if other.job_id == progress.job_id else select_cohort(other.job, costs.keys()):
-                if job.status == "queued" and other.budget <= costs[key]:
+                if (job.status == "queued" or other.job_id in self._starting_jobs) and other.budget <= costs[key]:
                     costs[key] -= other.budget
                 elif job.is_finished and not reserved_cost and state.privacy_costs.is_open(other.job_id):
                     # The start of this job releases what that one has not spent.

@@ -79,6 +79,12 @@ class JobControl:
 
     async def start_job(self, request: requests.StartJob) -> requests.StartedJob:
         model = await asyncio.to_thread(load_model, request.model)
+        try:
+            return await self._add_job(model, request)
+        finally:
+            self._admission.end_start(model.job_id)
+
+    async def _add_job(self, model: GlobalModel, request: requests.StartJob) -> requests.StartedJob:
         signed_job = model.progress.signed_job
         number = (signed_job and signed_job.decode_statement().job_number) or await self.reserve_number()
         try:
