@@ -175,6 +175,16 @@ def test_outage_does_not_lower_the_usual_rates():
     assert (table.get_peak_rates(list(range(COUNT)), COUNT) == 10_000).all()
 
 
+def test_paced_round_does_not_move_to_the_trunk_while_it_waits_for_it():
+    network = build_empty_network(range(COUNT), RATES, TWO_REGIONS.list_groups(range(COUNT)), 800)
+    # Regional rounds have used their devices meanwhile, beside which the unused trunk looks cheap.
+    network.group_usages_s[:19] = 50
+
+    demand = estimate_demand(network, POLICY, RoundSettings(interval_s=9), compute_pad_bytes, None)
+
+    assert demand.key_demand.layout.holder_ids == NEAR_IDS
+
+
 def test_paced_loads_add_up_per_pool():
     network = build_empty_network(range(COUNT), RATES, TWO_REGIONS.list_groups(range(COUNT)), 800)
     everywhere, regional = (

@@ -6,7 +6,7 @@ price, which approaches its dual value in the linear program of the best mix of 
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -36,7 +36,35 @@ class HolderChoice:
     # (holder_count, stripe_count) -> key bytes of one pad.
     compute_pad_bytes: Callable[[int, int], int]
 
-    def select_holders(self, can_hold: Mask) -> Mask:
+    def select_holders(self, can_hold: Mask, min_period_s: float) -> Mask:
+        """Return the cheapest holders, or the fastest if only those let the groups nearly keep up with `min_period_s`.
+
+        The trunk for which a paced round waits has no recent usage, so its low price would make that round ever larger.
+        """
+        cheapest = self._select_cheapest(can_hold)
+        if (cheapest_s := self._compute_group_period(cheapest)) <= min_period_s:
+            return cheapest
+        unused = replace(self.network, usages_s=0.0, group_usages_s=np.zeros_like(self.network.group_usages_s))
+        fastest = replace(self, network=unused)._select_cheapest(can_hold)
+        return fastest if self._compute_group_period(fastest) < min(cheapest_s, 2 * min_period_s) else cheapest
+
+    def _compute_group_period(self, is_holder: Mask) -> float:
+        network = self.network
+        if not len(network.group_rates):
+            return 0.0
+        return float(
+            (network.group_index.sum_by_group(self._compute_sent_bytes(is_holder)) / network.group_rates).max()
+        )
+
+    def _compute_sent_bytes(self, is_holder: Mask) -> Floats:
+        candidate_count = int(is_holder.sum())
+        holder_count = min(candidate_count, self.max_holder_count)
+        pad_bytes = self.compute_pad_bytes(holder_count, holder_count - self.redundancy)
+        sent_bytes: Floats = np.outer(self.participations, is_holder * (pad_bytes * holder_count / candidate_count))
+        sent_bytes *= self.supply > 0
+        return sent_bytes
+
+    def _select_cheapest(self, can_hold: Mask) -> Mask:
         """Remove the most expensive holders for as long as that repays the larger pads."""
         if can_hold.sum() <= self.min_holder_count or self.max_holder_count < self.min_holder_count:
             return can_hold
@@ -63,11 +91,7 @@ class HolderChoice:
 
     def _compute_costs(self, is_holder: Mask) -> tuple[float, Floats]:
         """Return the logarithm of the round's increase of the sum, and each hub's cost at the prices after it."""
-        network, candidate_count = self.network, int(is_holder.sum())
-        holder_count = min(candidate_count, self.max_holder_count)
-        pad_bytes = self.compute_pad_bytes(holder_count, holder_count - self.redundancy)
-        sent_bytes = np.outer(self.participations, is_holder * (pad_bytes * holder_count / candidate_count))
-        sent_bytes *= self.supply > 0
+        network, sent_bytes = self.network, self._compute_sent_bytes(is_holder)
         link_bytes, group_bytes = network.compute_loads(sent_bytes)
         # Each direction of a link is listed, with its part of the link's increase.
         is_used, is_group_used = sent_bytes > 0, group_bytes > 0
