@@ -5,6 +5,7 @@ import contextlib
 import shutil
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from padsum.config.site import read_site_settings
@@ -17,9 +18,13 @@ from padsum.hospital.site import Site
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.plugins.messages import pinned_descriptors
+from padsum.operations.doctor import check_bundle
 from padsum.operations.site import change_settings
 from padsum.operations.site_resources import add_dataset, permit_trainer, remove_dataset
+from padsum.protocol.log import ModelVersion
+from padsum.protocol.messages import JobAccepted
 from tests.support.learning import build_dataset, build_job, upload_update
+from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.waiting import wait_until_async
 
 
@@ -111,6 +116,35 @@ async def test_trainers_and_the_minimum_cohort_apply_to_a_running_job(config, jo
     jobs.reload_settings()
     with pytest.raises(JobRefusedError, match="min_cohort_size=20"):
         contributor.check_job(model)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_refusal_or_removal_of_its_trainer_ends_a_jobs_plugin(config, jobs, is_refused):
+    await import_dataset(config, jobs, "adults")
+    permit_trainer(config, "plugin:create", is_permitted=True)
+    job = build_job(dataset="adults", trainer="plugin:create")
+    model = create_model(job, np.zeros(1, np.float32), create_operator_signer())
+    jobs._authority_certificate = AUTHORITY.certificate
+    jobs.set_roster(config.roster)
+    jobs.reload_settings()
+    jobs.create_updates(model.job_id)
+    jobs.observe_model(model, JobAccepted(model.job_id, 1, ModelVersion(), None, "running"))
+    plugins = jobs.get_runner(model.job_id).contributor.site.plugins
+    plugin = plugins.open_plugin(model.progress)
+    if is_refused:
+        change_settings(config.bundle_directory, require_approval=True)
+    else:
+        permit_trainer(config, "plugin:create", is_permitted=False)
+    jobs.reload_settings()
+    assert not plugins.is_open(plugin)
+
+
+def test_doctor_checks_each_named_data_set(config):
+    save_dataset(directory := config.bundle_directory / "adults", build_dataset(20))
+    add_dataset(config, "adults", directory)
+    shutil.rmtree(directory)
+    failures = [item for item in check_bundle(config.bundle_directory, is_offline=True) if item.severity == "failure"]
+    assert len(failures) == 1 and str(directory) in failures[0].detail
 
 
 def test_minimum_cohort_survives_the_loss_of_the_settings(config):

@@ -69,6 +69,10 @@ def test_next_job_does_not_reveal_a_hidden_duration(run_calls, busy_s):
     assert run_calls(2, hidden | {"stop_s": 4}, {"busy_s": 5}) == [25, 24]
 
 
+def test_job_that_is_refused_while_it_waits_still_gets_its_result(run_calls):
+    assert run_calls(2, {"busy_s": 10}, {"busy_s": 5, "stop_s": 1}) == [10, 15]
+
+
 def test_delay_occupies_no_worker(run_calls):
     assert run_calls(2, *[{"busy_s": 4, "delay_s": 60}] * 2) == [64, 68]
 

@@ -55,8 +55,8 @@ class JobRunner:
             self.activity = ""
 
     def release_worker(self) -> None:
-        """Call when the job ends, which is a public time."""
-        if self._lease is not None:
+        """Call when the job ends, which is a public time. A call that still waits keeps its turn."""
+        if self._lease is not None and self._lease.is_granted.is_set():
             self._executor.release_worker(self._lease)
 
     async def _compute_in_thread(self, model: GlobalModel) -> Contribution | PadsumError:

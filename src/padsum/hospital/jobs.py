@@ -53,7 +53,7 @@ class HospitalJobs:
         short_call_s = max(SHORT_CALL_S, round_duration(learning.settings.min_training_s or 0.0))
         self._executor = TrainingExecutor(SiteSettings().training_workers, short_call_s)
         self._runners: dict[str, JobRunner] = {}
-        self._active_ids: frozenset[str] = frozenset()  # The jobs that may have a plug-in process.
+        self._active_ids: frozenset[str] = frozenset()  # The jobs with a model that have not ended.
         self._update_ids = itertools.count(1)
         self._catalog: DatasetCatalog | None = None
         self._consent_revision: int | None = None
@@ -154,9 +154,17 @@ class HospitalJobs:
     def _set_active(self, job_id: str, is_active: bool) -> None:
         if is_active != (job_id in self._active_ids):
             self._active_ids ^= {job_id}
-            self._learning.plugins.retain_jobs(self._active_ids)
-            if not is_active:
-                self._runners[job_id].release_worker()
+            self._end_unused_calls()
+
+    def _end_unused_calls(self) -> None:
+        """A job that has ended, or that the site no longer permits, keeps neither a plug-in process nor a worker."""
+        permitted_ids = self._active_ids
+        if self._site is not None:
+            permitted_ids &= {request.job_id for request in self._learning.budget.requests}
+        self._learning.plugins.retain_jobs(permitted_ids)
+        for job_id, runner in self._runners.items():
+            if job_id not in permitted_ids:
+                runner.release_worker()
 
     def _handle_change(self) -> None:
         """The jobs compete for the lifetime budget, so a change of one can admit another."""
@@ -164,6 +172,7 @@ class HospitalJobs:
             self._learning.set_candidates(
                 (job.number or 0, job.job_id, job.settings) for job in site.jobs.values() if site.may_admit(job)
             )
+            self._end_unused_calls()
         self._request_recheck()
 
     async def _store_ledger(self) -> None:

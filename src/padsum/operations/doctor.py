@@ -32,10 +32,10 @@ from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
-from padsum.hospital.ledger_copies import check_copy_directory, open_ledger
+from padsum.hospital.ledger_copies import check_copy_directory, list_dataset_directories, open_ledger
 from padsum.keys.delivery_check import KeyTest, fetch_test_keys
 from padsum.keys.diagnosis import check_key_links
-from padsum.learning.job import BUILTIN_TRAINER
+from padsum.learning.job import BUILTIN_TRAINER, DEFAULT_DATASET_NAME
 from padsum.operations.client import OperatorClient
 from padsum.operations.key_checks import check_key_delivery, list_device_links
 from padsum.operations.limits import check_limits
@@ -127,7 +127,10 @@ def check_bundle(
         run_check("etcd", lambda: _check_etcd(config))
     if isinstance(config, HospitalConfig):
         run_check("privacy", lambda: _check_privacy(config))
-        run_check("data", lambda: _check_data(config))
+        directories = list_dataset_directories(config)
+        for name in directories or [DEFAULT_DATASET_NAME]:
+            title = "data" if name == DEFAULT_DATASET_NAME else f"data set {name}"
+            run_check(title, partial(_check_data, config, directories.get(name)))
     if can_connect and isinstance(config, DialingConfig):
         run_check("coordinators", lambda: asyncio.run(_check_coordinators(config)))
     if can_connect and isinstance(config, HospitalConfig) and read_latest_roster(config).roster.aggregator_ids:
@@ -243,16 +246,16 @@ def _check_privacy(config: HospitalConfig) -> Outcome:
     )
 
 
-def _check_data(config: HospitalConfig) -> Outcome:
-    if config.learning.data is None:
+def _check_data(config: HospitalConfig, directory: Path | None) -> Outcome:
+    if directory is None:
         if config.learning.trainer != BUILTIN_TRAINER:
             return "ok", f"learning.data is not set; trainer {config.learning.trainer} must load its own"
         return "warning", "learning.data is not set, so this hospital cannot train; run `padsum data import`"
-    dataset = load_dataset(config.learning.data)
+    dataset = load_dataset(directory)
     if config.learning.privacy.enabled:
-        check_patients(dataset, config.learning.data)
+        check_patients(dataset, directory)
     if dataset.label_policy is None:
-        return "failure", f"{config.learning.data} {UNKNOWN_POLICY_MESSAGE}"
+        return "failure", f"{directory} {UNKNOWN_POLICY_MESSAGE}"
     detail = (
         f"{len(dataset.train)} training and {len(dataset.validation)} validation examples, "
         f"backbone {dataset.backbone}, labels {', '.join(dataset.label_names)}"
