@@ -24,6 +24,17 @@ def test_demo_trains_on_synthetic_images_and_ends(tmp_path):
     assert "already holds" in run_padsum("demo", "--output", tmp_path, expected_exit_code=2).stderr
 
 
+def test_demo_trains_three_jobs_on_different_cohorts(tmp_path):
+    options = ("--hospitals", 12, "--rounds", 8, "--jobs", 3, "--set", "job.parameter_count=2000")
+    assert "Job demo-3: hospitals" in run_padsum("demo", "--output", tmp_path, *options).stdout
+    reports = json.loads((tmp_path / "report.json").read_text())["jobs"]
+    assert len({tuple(report["job"]["hospital_ids"]) for report in reports}) == 3
+    for number, report in enumerate(reports, 1):
+        assert report["saved_rounds"] == load_weights(tmp_path / f"job-{number}/model.safetensors").round_count == 8
+        assert report["mean_participants"] == report["hospitals"] == 11
+    assert "No violation." in run_padsum("verify", tmp_path / "cluster").stdout
+
+
 @pytest.mark.parametrize(
     ("options", "expected_message"),
     [

@@ -18,6 +18,9 @@ def run_demo(
     hospital_count: Annotated[
         int | None, typer.Option("--hospitals", min=1, help="Default: 12 to 40, by cores and memory.")
     ] = None,
+    job_count: Annotated[
+        int, typer.Option("--jobs", min=1, max=32, help="Jobs that run side by side, each on a cohort of its own.")
+    ] = 1,
     output_directory: Annotated[
         Path | None, typer.Option("--output", "-o", metavar="DIR", help="Default: runs/demo-TIME.")
     ] = None,
@@ -31,7 +34,7 @@ def run_demo(
     dropout_count: Annotated[
         int, typer.Option("--dropouts", min=0, help="Keep this many hospitals paused, drawn again every second.")
     ] = 0,
-    seed: Annotated[int, typer.Option(min=0, help="Of the split and the dropouts; never of key or noise.")] = 0,
+    seed: Annotated[int, typer.Option(min=0, help="Of the split, cohorts and dropouts; never of key or noise.")] = 0,
     assignments: Annotated[
         list[str] | None,
         typer.Option(
@@ -53,6 +56,7 @@ def run_demo(
             backbone_name=backbone_name,
             hospital_count=hospital_count or choose_hospital_count(),
             round_count=round_count,
+            job_count=job_count,
             dropout_count=dropout_count,
             seed=seed,
             overrides=parse_overrides(assignments or ()),

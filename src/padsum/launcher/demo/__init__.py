@@ -1,1 +1,1 @@
-"""`padsum demo`: a whole local cluster that trains one job and ends."""
+"""`padsum demo`: a whole local cluster that trains its jobs and ends."""

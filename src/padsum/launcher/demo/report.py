@@ -1,10 +1,12 @@
 """The result of `padsum demo`."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from padsum.coordinator.requests import RoundInfo
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.dataset import Examples
 from padsum.learning.evaluation import compute_exact_auc
@@ -50,29 +52,40 @@ class DemoReport(msgspec.Struct, frozen=True, kw_only=True):
     job: JobSpec
 
 
+class JobReports(msgspec.Struct, frozen=True, kw_only=True):
+    """The report of a demo with several jobs."""
+
+    format_version: int = 1
+    jobs: list[DemoReport]
+
+
 def build_report(
     status: FederationStatus,
     model: GlobalModel,
+    rounds: Sequence[RoundInfo],
     test: Examples,
     *,
     is_synthetic: bool,
     initial_key_age_s: float,
     training_s: float,
 ) -> DemoReport:
+    """`rounds` are the job's. It is charged for discarded key in proportion to the key that they have drawn."""
+    saved_rounds = [item for item in rounds if item.abandon_reason is None]
+    key_share = sum(item.drawn_key_bytes for item in rounds) / status.drawn_key_bytes
     job, progress = model.job, model.progress
     aucs = _compute_test_aucs(model, test)
     return DemoReport(
         saved_rounds=model.round_count,
-        abandoned_rounds=status.abandoned_round_count,
+        abandoned_rounds=len(rounds) - len(saved_rounds),
         test_auc=compute_mean_auc(aucs),
         test_auc_by_label=dict(zip(job.labels, aucs, strict=True)),
         test_examples=len(test),
         validation_auc=[(evaluation.round_count, evaluation.mean_auc) for evaluation in progress.evaluations],
         spent_epsilon=compute_spent_epsilon(progress) if job.privacy.enabled else None,
         is_synthetic=is_synthetic,
-        hospitals=len(status.hospitals),
-        mean_participants=status.update_count / status.saved_round_count,
-        key_bytes_per_round=(status.drawn_key_bytes + status.discarded_key_bytes) / status.saved_round_count,
+        hospitals=len(job.hospital_ids or status.hospitals),
+        mean_participants=sum(len(item.participant_ids) for item in saved_rounds) / len(saved_rounds),
+        key_bytes_per_round=key_share * (status.drawn_key_bytes + status.discarded_key_bytes) / len(saved_rounds),
         initial_key_age_s=initial_key_age_s,
         training_s=training_s,
         policy=status.policy,
@@ -90,6 +103,11 @@ def _compute_test_aucs(model: GlobalModel, test: Examples) -> list[float | None]
 
 
 def write_results(output_directory: Path, report: DemoReport, page: Report, model: GlobalModel) -> None:
+    output_directory.mkdir(exist_ok=True)
     write_durably(output_directory / PAGE_FILE_NAME, render_page(page))
     write_durably(output_directory / MODEL_FILE_NAME, serialize_weights(get_weights(model)))
+    write_report(output_directory, report)
+
+
+def write_report(output_directory: Path, report: DemoReport | JobReports) -> None:
     write_durably(output_directory / REPORT_FILE_NAME, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
