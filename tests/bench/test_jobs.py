@@ -22,6 +22,7 @@ from padsum.bench.rounds import Interval, Save
 from padsum.bench.scenario import FederationSection, JobGroup, Scenario, read_scenario
 from padsum.clock import get_monotonic_time
 from padsum.errors import ConfigError
+from padsum.learning.job import JobSpec
 from padsum.transport.rpc import RpcUnavailableError
 from tests.bench.test_report import START_TIME, write_events, write_lines
 
@@ -151,19 +152,19 @@ async def test_jobs_start_together_and_once_although_a_reply_is_lost(monkeypatch
     jobs = list_jobs(build_scenario(JobGroup(count=100, stop_s=0.01)))
     barrier, started, samples = asyncio.Barrier(len(jobs)), [], []
 
-    async def start_job(client, name, *_, **__):
+    async def start_job(client, spec, *_):
         await barrier.wait()
-        if name == "job-1":
+        if (name := spec.name) == "job-1":
             raise ConfigError("too large")
         started.append(info := SimpleNamespace(name=name, job_id=f"id-{name}"))
         if name == "job-2":
             raise RpcUnavailableError("the leader has failed")
-        return info
+        return SimpleNamespace(model=info)
 
     monkeypatch.setattr("padsum.bench.job_driver.start_job", start_job)
     client = mock.AsyncMock(**{"list_jobs.return_value": started})
     driver = JobDriver(client, get_monotonic_time(), False, samples.append, print)
-    await asyncio.gather(*(driver.run_job(job, job.name) for job in jobs))
+    await asyncio.gather(*(driver.run_job(job, JobSpec(job.name)) for job in jobs))
     expected_ids = sorted(f"id-{job.name}" for job in jobs if job.name != "job-1")
     assert sorted(sample.job_id for sample in samples if isinstance(sample, records.JobStarted)) == expected_ids
     assert sorted(call.args[1] for call in client.set_job_status.call_args_list) == expected_ids

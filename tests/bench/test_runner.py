@@ -41,6 +41,16 @@ at_s = 0.5
 duration_s = 0
 action = "wipe_disk"
 """
+JOBS_SCENARIO = """
+duration_s = 150
+federation.hospitals = 12
+job.rounds = 4
+jobs = [
+    {name = "fast", count = 2, parameters = 500, hospitals = 11, interval_s = 0},
+    {name = "paced", parameters = 3000, interval_s = 1, start_s = 0.5},
+    {name = "stopped", parameters = 500, training_s = 1000, stop_s = 1},
+]
+"""
 
 
 def run_padsum(*arguments):
@@ -75,6 +85,19 @@ def test_scenario_with_faults_saves_rounds_and_passes_the_check(tmp_path):
 
     result = run_padsum("bench", tmp_path / "scenario.toml", "--output", tmp_path / "run")
     assert (result.returncode, "is not empty" in result.stderr) == (2, True)
+
+
+def test_each_job_of_a_scenario_runs_on_its_cohort(tmp_path):
+    (tmp_path / "scenario.toml").write_text(JOBS_SCENARIO)
+    result = run_padsum("bench", tmp_path / "scenario.toml", "--output", tmp_path / "run")
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "run/report.json").read_text())
+    assert [job["saved_rounds"] for job in report["jobs"]] == [4, 4, 4, 0]
+    assert report["promises"]["P5"]["checked_count"] == 12
+    for job in report["jobs"][:2]:
+        assert job["rounds_per_hospital"] == [4 * (key in job["hospital_ids"]) for key in range(12)] != [4] * 12
+    expected_updates = sum(job["updates"] * job["parameters"] / 150_000 for job in report["jobs"])
+    assert report["weighted_updates_per_hour"] == pytest.approx(expected_updates * 3600 / report["duration_s"], 0.01)
 
 
 def test_nodes_are_selected_by_name_range_or_role():

@@ -17,7 +17,6 @@ from padsum.operations.client import OperatorClient
 from padsum.operations.jobs import start_job
 
 RETRY_DELAY_S = 0.5
-UNFINISHED_STATUSES = ("queued", "running", "paused")
 
 T = TypeVar("T")
 
@@ -93,7 +92,7 @@ class JobDriver:
 async def have_jobs_ended(client: OperatorClient, job_count: int) -> bool:
     """Return whether all `job_count` jobs have started and ended, and at least one has ended by finishing."""
     try:
-        statuses = [info.status for info in await client.list_jobs()]
+        jobs = await client.list_jobs()
     except PadsumError:
         return False
-    return len(statuses) >= job_count and "finished" in statuses and set(statuses).isdisjoint(UNFINISHED_STATUSES)
+    return sum(not job.is_unfinished for job in jobs) >= job_count and any(job.is_finished for job in jobs)
