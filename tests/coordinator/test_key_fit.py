@@ -19,15 +19,21 @@ GROUPS = SharedCapacity(50_000, (Trunk(IDS[:16], IDS[16:], 15_000),)).list_group
 JOB = create_vector_job(150_000)
 
 
-def create_capacity(demands=(), lifetime_s=900.0, scheme="striped"):
+def create_capacity(demands=(), lifetime_s=900.0, **settings):
     rates = np.full((20, 20), 10_000.0)
-    return KeyCapacity(create_policy(20), RoundSettings(scheme), list(IDS), rates, GROUPS, lifetime_s, list(demands))
+    return KeyCapacity(
+        create_policy(20), RoundSettings(**settings), list(IDS), rates, GROUPS, lifetime_s, list(demands)
+    )
 
 
 @pytest.mark.parametrize("lifetime_s", [900.0, np.inf])
 @pytest.mark.parametrize("scheme", ["striped", "graph"])
 def test_job_that_fits_gets_no_warning(lifetime_s, scheme):
     assert create_capacity(lifetime_s=lifetime_s, scheme=scheme).check_job(JOB, 600) is None
+
+
+def test_configured_timeout_decides_how_long_key_is_usable():
+    assert create_capacity(lifetime_s=10.0, timeout_s=3.0).check_job(create_vector_job(25), 60) is None
 
 
 def test_warning_names_the_trunk_that_a_running_job_needs_too():

@@ -192,7 +192,8 @@ def build_report(
         first_sizer = create_sizer(compressed_job, policy, conditions.has_split_pools, is_first_round=True)
         first_round_factor = max(first_sizer(count, 0, 1) / sizer(count, 0, 1), 1)
         paced_lifetime_s, unpaced_lifetime_s = (
-            compute_usable_lifetime(compressed_job, policy, interval_s, lifetime_s) for interval_s in (cadence_s, 0)
+            compute_usable_lifetime(compressed_job, policy, RoundSettings(interval_s=interval_s), lifetime_s)
+            for interval_s in (cadence_s, 0)
         )
         longest_paced_s, longest_unpaced_s = (
             max(first_round_factor * period_s, statistic_period_s) for period_s in (paced_period_s, budget.period_s)

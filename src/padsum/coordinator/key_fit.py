@@ -53,11 +53,11 @@ class KeyCapacity:
         )
 
     def _estimate_demand(self, job: JobSpec, interval_s: float, *, is_first_round: bool) -> JobDemand | None:
-        usable_lifetime_s = compute_usable_lifetime(job, self.policy, interval_s, self.lifetime_s)
+        settings = replace(self.settings, interval_s=interval_s)
+        usable_lifetime_s = compute_usable_lifetime(job, self.policy, settings, self.lifetime_s)
         network = build_empty_network(self.hospital_ids, self.rates, self.groups, usable_lifetime_s)
         trained_count = min(get_block_length(job) * job.block_count, job.parameter_count)
         sizer = create_sizer(job, self.policy, is_first_round=is_first_round, parameter_count=trained_count)
-        settings = replace(self.settings, interval_s=interval_s)
         return estimate_demand(network, self.policy, settings, sizer, job.cohort_ids)
 
     def _suggest_setting(self, job: JobSpec, interval_s: float) -> str:
