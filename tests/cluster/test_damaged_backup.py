@@ -11,8 +11,8 @@ from padsum.protocol.log import AggregatesPruned, JobChanged
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_restore_and_export_rebuild_models_from_the_pruned_rounds(tmp_path, is_paused):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_restore_and_export_rebuild_models_from_the_pruned_rounds(tmp_path, is_stopped):
     def find_blob(directory, digest):
         return next(directory.glob(f"blobs/*/{digest.hex()}"))
 
@@ -23,16 +23,16 @@ def test_restore_and_export_rebuild_models_from_the_pruned_rounds(tmp_path, is_p
         run_padsum("job", "start", cluster.directory, *(f"--set={key}={value}" for key, value in settings.items()))
         for _ in range(CHECKPOINT_PERIOD // 10 + 1):
             cluster.wait_for_rounds(10)
-        if is_paused:
-            run_padsum("job", "pause", cluster.directory)
+        if is_stopped:
+            run_padsum("job", "stop", cluster.directory, "--yes")
         run_padsum("backup", cluster.directory, backup_directory, "--retention-days", 0)
         run_padsum("backup", cluster.directory, backup_directory)
-        first_job, _ = cluster.call_operator(lambda client: client.list_jobs())
+        first_job, last_job = cluster.call_operator(lambda client: client.list_jobs())
     bodies = [entry.body for entry in asyncio.run(BackupLog(backup_directory).read_entries(1, 10**6))]
-    [prune] = [body for body in bodies if isinstance(body, AggregatesPruned)]
+    [prune] = [body for body in bodies if isinstance(body, AggregatesPruned) and body.job_id == last_job.job_id]
     job_changes = [body for body in bodies if isinstance(body, JobChanged)]
-    checkpoint = job_changes[-1] if is_paused else bodies[prune.checkpoint_index - 1]
-    digests = first_job.archived_digest, checkpoint.model_digest
+    checkpoint = job_changes[-1] if is_stopped else bodies[prune.checkpoint_index - 1]
+    digests = first_job.version_digest, checkpoint.model_digest
     expected_contents = [find_blob(backup_directory, digest).read_bytes() for digest in digests]
     for digest in digests:
         find_blob(backup_directory, digest).write_bytes(b"damage")

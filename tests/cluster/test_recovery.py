@@ -9,6 +9,7 @@ import sys
 from padsum.launcher.process import stop_processes
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.weights import load_weights
+from padsum.protocol.leader.machine import CHECKPOINT_PERIOD
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
 from tests.support.costs import continue_job
 from tests.support.waiting import wait_until
@@ -115,7 +116,7 @@ def test_recovery_returns_to_the_last_model_whose_files_remain(tmp_path):
             result = run_padsum("recover", directory, *options, expected_exit_code=None)
             return result.stdout + result.stderr
 
-        wait_until(lambda: "has an intact model of the last job" in run_recovery(), "the recovery is refused")
+        wait_until(lambda: "has an intact model of job 1" in run_recovery(), "the recovery is refused")
         (tmp_path / "blobs").rename(blob_directory)
         wait_until(lambda: "Hospitals have seen round" in run_recovery(), "the hospitals' entries are listed")
         assert f"ends after {expected_weights.round_count} of 100000 rounds, because" in run_recovery("--yes")
@@ -161,7 +162,7 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
         cluster.start(COORDINATOR_NAMES)
         wait_until(lambda: "to compare the coordinators' log" in run_recovery(), "a leader is elected")
         cluster.start()
-        wait_until(lambda: "Hospitals have seen the job as paused" in run_recovery("--discard-job"), "it is listed")
+        wait_until(lambda: "Hospitals have seen job 1 as paused" in run_recovery("--discard-job"), "it is listed")
         assert "pass --discard-job" in run_padsum("recover", directory, "--yes", expected_exit_code=1).stderr
 
         assert "Job 1 is discarded" in run_padsum("recover", directory, "--yes", "--discard-job").stdout
@@ -173,5 +174,46 @@ def test_job_without_any_model_is_discarded_and_its_cost_stays_spent(tmp_path):
         run_padsum("restore", directory / "coordinator-2", tmp_path / "backup-without-a-model")
         cluster.start(["coordinator-2"])
         start_job(cluster, "next")
-        assert list_jobs(directory) == [(1, None), (2, "next")]
+        assert list_jobs(directory) == [(1, "job"), (2, "next")]
         run_padsum("backup", directory, backup_directory)
+
+
+def test_fast_and_slow_job_end_with_their_backed_up_models_and_the_queued_one_starts(tmp_path):
+    def export_parameters(source, name):
+        run_padsum("export", source, "--job", name, "-o", tmp_path / "model", "--overwrite")
+        return load_weights(tmp_path / "model").parameters.tobytes()
+
+    def read_jobs():
+        return {job.name: job for job in cluster.call_operator(lambda client: client.list_jobs())}
+
+    with start_cluster(tmp_path, {"job": None, "rounds": {"interval_s": 0, "max_active_jobs": 2}}) as cluster:
+        directory, backup_directory = cluster.directory, tmp_path / "backup"
+        for name, interval_s in (("slow", 3600), ("fast", 0), ("queued", 0.5)):
+            settings = (f"name={name}", f"interval_s={interval_s}", "parameter_count=500", "rounds=100000")
+            run_padsum(
+                "job", "start", directory, "--data", tmp_path / "dataset", *(f"--set={item}" for item in settings)
+            )
+        for round_count in range(20, CHECKPOINT_PERIOD + 21, 20):
+            wait_until(lambda count=round_count: read_jobs()["fast"].saved_round_count >= count, "the fast job ran")
+        assert "from round 1 on" not in run_padsum("backup", directory, backup_directory, "--retention-days", 0).stdout
+        run_padsum("backup", directory, backup_directory)
+        cluster.wait_for_rounds(3)
+        for name in COORDINATOR_NAMES:
+            cluster.nodes[name].kill()
+        for name in COORDINATOR_NAMES:
+            shutil.rmtree(directory / name / "data")
+            run_padsum("restore", directory / name, backup_directory)
+        cluster.start()
+        wait_until(
+            lambda: "Hospitals have seen" in run_padsum("recover", directory, expected_exit_code=None).stdout,
+            "the hospitals' entries are listed",
+        )
+
+        output = run_padsum("recover", directory, "--yes").stdout
+
+        assert all(text in output for text in ("('slow') ends after", "('fast') ends after", "('queued') stays queued"))
+        wait_until(lambda: read_jobs()["queued"].saved_round_count >= 2, "the queued job ran")
+        assert [job.status for job in read_jobs().values()] == ["stopped", "stopped", "running"]
+        assert read_jobs()["slow"].saved_round_count
+        for name in ("slow", "fast"):
+            assert export_parameters(directory, name) == export_parameters(backup_directory, name)

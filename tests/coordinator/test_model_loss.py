@@ -11,8 +11,8 @@ async def test_recovery_repeats_the_accepted_loss_after_a_restart_of_all_coordin
     send_permit = mock.AsyncMock(side_effect=[None, ReplicationError("the permit is refused")])
     monkeypatch.setattr(recovery, "_send_permit", send_permit)
     monkeypatch.setattr(recovery, "POLL_INTERVAL_S", 0.0)
-    client, plan = mock.AsyncMock(), mock.Mock(discards_job=False)
-    plan.kept.earlier_round_count, plan.kept.report.local.lineage.recovery.term = 3, 0
+    client, plan = mock.AsyncMock(), mock.Mock(loses_model=True)
+    plan.kept.report.local.lineage.recovery.term = 0
     status = mock.Mock(coordinator_id=0, leader_id=0, recovery_term=1, is_forcing=False, waiting_for=None)
     client.get_replica_statuses.return_value = {0: status}
     client.call_leader.side_effect = [CoordinatorsUnavailableError(), NoLeaderError(), []]
