@@ -71,6 +71,14 @@ class LinkProblem(msgspec.Struct, frozen=True):
     retry_in_s: float
 
 
+class GroupStatus(msgspec.Struct, frozen=True):
+    """A site's device or a trunk, whose links share one rate."""
+
+    name: str
+    description: str
+    bytes_per_s: float
+
+
 class ActiveRound(msgspec.Struct, frozen=True):
     round_id: int
     phase: str
@@ -166,6 +174,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     # The coordinators' own aggregators, and then the aggregator nodes.
     aggregators: tuple[AggregatorStatus, ...] = ()
     hospitals: tuple[HospitalStatus, ...] = ()
+    # The capacity groups whose key the rounds exhaust, the busiest first. Empty if single links limit the rate.
+    limiting_groups: tuple[GroupStatus, ...] = ()
     link_problems: tuple[LinkProblem, ...] = ()
     links: tuple[LinkStatus, ...] = ()
 

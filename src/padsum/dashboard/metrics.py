@@ -127,6 +127,10 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
     )
     sessions = {item.name: item.session_count for item in status.aggregators if item.is_connected}
     yield _create_labelled_gauge("routed_hospitals", "Hospitals that each aggregator serves.", "aggregator", sessions)
+    rates = {group.name: group.bytes_per_s for group in status.limiting_groups}
+    yield _create_labelled_gauge(
+        "key_limit_bytes_per_second", "Devices and trunks that limit the rate.", "group", rates
+    )
     yield _create_gauge("links_quarantined", "Links that are corrupt or deliver no key.", len(status.link_problems))
     yield _create_labelled_gauge(
         "hospital_remaining_epsilon",

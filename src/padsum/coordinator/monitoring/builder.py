@@ -71,14 +71,19 @@ class StatusBuilder:
         """Return by job ID the status that describes that job."""
         status, now = self._describe_replica(state), get_monotonic_time()
         if leader := term and term.leader:
-            status = replace(_add_leader_fields(status, leader, now), aggregators=tuple(self._list_aggregators()))
+            status = replace(
+                _add_leader_fields(status, leader, now),
+                aggregators=tuple(self._list_aggregators()),
+                limiting_groups=self._get_links(leader, now).limiting_groups,
+            )
         views = {}
         for job_id in state.jobs or [choose_default_job(state)]:
             if (entry := state.get_job(job_id).version_entry) is not None:
                 self.recent_rounds.observe_version(entry)
             view = describe_job(status, state, job_id, self.recent_rounds.get_model_time(job_id))
             views[job_id] = add_progress(view, leader, now) if leader else view
-        reports = tuple(build_report(views[job_id], state, leader or None, now) for job_id in state.jobs)
+        job_ids = sorted(state.jobs, key=lambda job_id: state.jobs[job_id].number)
+        reports = tuple(build_report(views[job_id], state, leader or None, now) for job_id in job_ids)
         if term is None:
             self.links = None
             verdict, _ = judge_federation(status, LeaderFindings())
@@ -124,16 +129,21 @@ class StatusBuilder:
             member_expiry_times={name: item for name, item in get_peer_expiry_times().items() if name in member_names},
         )
 
+    def _get_links(self, leader: Leader, now: float) -> LinkAnalysis:
+        if self.links is None or self.links.term != leader.term or now > self.links.expires_at:
+            self.links = analyze_links(leader, now)
+        return self.links
+
     def _collect_findings(self, term: LeaderTerm, views: list[FederationStatus], now: float) -> LeaderFindings:
         leader = term.leader
-        if self.links is None or self.links.term != leader.term or now >= self.links.expires_at:
-            self.links = analyze_links(leader, now)
         jobs = [self._examine_job(leader, view, now) for view in views]
         other_ids = leader.sessions.roster.hospital_ids - {
             item.hospital_id for job in jobs for item in job.status.hospitals
         }
         other_hospitals = describe_hospitals(leader, None, other_ids, now)
-        return LeaderFindings(term.key_relay.get_problems(), self.links.summary, jobs, other_hospitals)
+        return LeaderFindings(
+            term.key_relay.get_problems(), self._get_links(leader, now).summary, jobs, other_hospitals
+        )
 
     def _examine_job(self, leader: Leader, view: FederationStatus, now: float) -> JobFindings:
         sessions, job, job_state = leader.sessions, leader.get_job(view.job_id), leader.state.get_job(view.job_id)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from padsum.coordinator.monitoring.jobs import choose_default_job
+from padsum.coordinator.status import GroupStatus
 from padsum.formatting import MAX_NAMED_COUNT
 from padsum.protocol.leader.machine import Leader
 from padsum.scheduling.decisions import ExcludedHospital, Link
@@ -32,6 +33,7 @@ class LinkAnalysis:
     network: Network
     pad_bytes: int
     summary: LinkSummary
+    limiting_groups: tuple[GroupStatus, ...]
 
 
 def select_dead_links(network: Network, pad_bytes: int) -> Mask:
@@ -69,4 +71,9 @@ def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     network = scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
     pad_bytes = scheduler.required_pad_bytes
     summary = summarize_links(network, pad_bytes, tuple(scheduler.get_excluded_hospitals(now)))
-    return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary)
+    groups = tuple(
+        GroupStatus(item.name, item.description, item.bytes_per_s) for item in network.list_limiting_groups()
+    )
+    return LinkAnalysis(
+        leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary, groups
+    )

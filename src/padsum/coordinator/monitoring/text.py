@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from padsum.coordinator.status import FederationStatus, JobReport
 from padsum.datapath.status import AggregatorStatus
-from padsum.formatting import format_bytes, replace_control_characters
+from padsum.formatting import format_bytes, format_names, replace_control_characters
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
@@ -48,6 +48,8 @@ def _iterate_rows(status: FederationStatus, jobs: list[JobReport]) -> Iterator[t
         + (f"; at least {format_bytes(status.expired_key_bytes)} expired" if status.expired_key_bytes else "")
         + (f"; field of {status.field_bits:.1f} bits" if status.field_bits else ""),
     )
+    if groups := [f"{item.description} at {format_bytes(item.bytes_per_s)}/s" for item in status.limiting_groups]:
+        yield "", f"limited by {format_names(groups, len(groups))}"
     yield (
         "Replicas",
         ", ".join(f"coordinator-{item.coordinator_id} {item.state}" for item in status.replication.replicas),

@@ -1,17 +1,21 @@
 // The heat map of the key links, and the list of the slowest ones.
 
 import { Chart, getShade, renderLegend } from "./charts.js";
-import { getElement, renderTable } from "./dom.js";
+import { getElement, renderInto, renderTable } from "./dom.js";
 import { formatBytes, formatHospitals } from "./format.js";
 
 // A few links with much more key than the rest do not set the scale.
 const SCALE_QUANTILE = 0.95;
+const MAX_NAMED_GROUP_COUNT = 3;
 const chart = new Chart("links");
 
 export function renderLinks({ links, status }) {
   renderTable("slowest-links", ["Link", "Rate", "Stock"], (links?.slowest_links ?? []).map((item) => [
     item.link.map((id) => formatHospitals(status, id)).join(" ↔ "), `${formatBytes(item.rate_bytes_per_s)}/s`, formatBytes(item.stock_bytes),
   ]));
+  const limits = status.limiting_groups.map((group) => `${group.description} at ${formatBytes(group.bytes_per_s)}/s`);
+  const rest = limits.length > MAX_NAMED_GROUP_COUNT ? ` and ${limits.length - MAX_NAMED_GROUP_COUNT} more` : "";
+  renderInto("key-limit", limits.length ? `Limited by ${limits.slice(0, MAX_NAMED_GROUP_COUNT).join(", ")}${rest}` : "");
   if (!links) {
     chart.drawNotice("unknown without a leader");
     return renderLegend("links-legend", []);
