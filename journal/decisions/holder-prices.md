@@ -63,13 +63,19 @@ Real clusters on one machine with 32 cores, beside other work. No run had a viol
 
 | Scenario | Weighted updates/h | Of the bound | Paced rounds on time | `padsum plan` |
 |---|---|---|---|---|
-| `cohorts` | 187,900; 181,900 | 103 to 106% | | 193,500 |
+| `cohorts` | 187,900; 181,900; 187,500 | 103 to 106% | | 193,500 |
 | `consortium` | 191,500 | | all | 187,700 |
-| `shared_capacity` | 18,850 | 100% | 8 of 8 | 19,600 |
+| `shared_capacity` | 18,850; 19,030; 18,840 | 100 to 101% | 8 of 8 in each | 19,600 |
+| The same with `key.standard_only` | 16,660; 16,910; 17,490 | | 7, 6 and 6 of 8 | |
 | `chained_trunks` | 25,700 | 98% | 5 of 5 | 25,700 |
 | `shared_hubs` | 29,500 | 111% | 10 of 10 | 30,200 |
 
 Further runs of a scenario have other seeds. With these faults, the simulated planner takes 1.1 to 1.4 spares, not three.
+
+With `key.standard_only`, only the first one or two intervals are missed. The first round has a wider field and more spares,
+and takes 1.9 MB of the trunk. With the buffers' margin that is a whole interval, from empty pools. Why two runs also missed
+the second is not known. Counting the waiting round threefold in the trunk's price, to keep the regional jobs off it, gave
+6 and 7 of 8 at 3 to 4% fewer updates, and was dropped.
 
 A proposal with prices takes 4.5 ms at 40 hospitals under the profiler, half of it for the holders. In `national`, all
 decisions of 100 jobs take 7% of a core under the profiler; each job's network has only its cohort and the hubs.
