@@ -63,7 +63,7 @@ class KeyClient:
     def set_roster(self, roster, peer_ids):
         pass
 
-    def start_session(self):
+    def start_session(self, term, planned_draws):
         pass
 
     async def run(self, send, is_connected):

@@ -53,8 +53,8 @@ STALLS = {
         },
         {
             "keys.standard.StandardSource._is_supply_failing": return_constant(False),
-            "scheduling.stock._ReportedLinks._measure_growth": lambda measure, self, _, *rest: measure(
-                self, self.stock_bytes, *rest
+            "scheduling.stock._ReportedLinks._measure_growth": lambda measure, self, stock, rates, is_short, now: (
+                measure(self, stock, rates, is_short & False, now)
             ),
         },
     ),

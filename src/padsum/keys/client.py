@@ -138,14 +138,14 @@ class KeyClient:
                         had_problems = bool(problems)
             await asyncio.sleep(self._get_poll_interval())
 
-    def start_session(self, term: int | None = None, planned_draws: DrawSummary | None = None) -> None:
+    def start_session(self, term: int, planned_draws: DrawSummary) -> None:
         """Call before the first plan of each session, with the rounds that its leader has planned for this hospital.
 
         Unless this process has drawn for exactly those, another run from a snapshot of its memory may have used the
         buffered key, which is then destroyed (journal/bugs/reconnecting-site.md).
         """
         is_continued = (term, planned_draws) == (self._term, self._draws)
-        self._term, self._draws = term, planned_draws or DrawSummary()
+        self._term, self._draws = term, planned_draws
         if is_continued:
             self._handle_message_loss()
             return

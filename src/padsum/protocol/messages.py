@@ -26,6 +26,7 @@ from padsum.protocol.round_messages import (
     Text,
 )
 from padsum.protocol.signing import compute_digest
+from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT_S
 
 NONCE_BYTES = 16
@@ -243,6 +244,8 @@ class SessionAccepted(BaseMessage, frozen=True):
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
     # What each job of the log has cost this hospital. Without `has_all_costs`, the others are as in its last session.
     job_costs: dict[JobId, SiteCosts] = msgspec.field(default_factory=dict)
+    # The rounds of this term that have listed the hospital as a contributor.
+    planned_draws: DrawSummary = msgspec.field(default_factory=DrawSummary)
     has_all_costs: bool = True
 
 
@@ -358,6 +361,7 @@ class StockReport(BaseMessage, frozen=True):
     # As in LinkStock.
     group_bytes: Annotated[dict[Text, float], msgspec.Meta(max_length=2048)] = msgspec.field(default_factory=dict)
     draw_limit_bytes_per_s: float | None = None
+    latencies_s: dict[Annotated[int, msgspec.Meta(ge=0, le=65535)], float] = msgspec.field(default_factory=dict)
 
 
 class Refusal(BaseMessage, frozen=True):

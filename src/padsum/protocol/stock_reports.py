@@ -29,6 +29,7 @@ def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, st
         stock.buffered_bytes,
         dict(stock.group_bytes),
         stock.draw_limit_bytes_per_s,
+        dict(stock.latencies_s),
     )
 
 
@@ -40,6 +41,7 @@ def decode_stock_report(report: StockReport, link_count: int) -> LinkStock:
         report.failed_peer_ids,
         group_bytes=report.group_bytes,
         draw_limit_bytes_per_s=report.draw_limit_bytes_per_s,
+        latencies_s=report.latencies_s,
     )
     if not (link_count or report.stock_bytes or report.rates_bytes_per_s):
         return stock

@@ -92,6 +92,7 @@ class Acceptor:
             job_ids=job_ids,
             active_round_ids=self._select_active_ids(session, state),
             heartbeat_interval_s=sessions.heartbeat_interval_s,
+            planned_draws=self._shared.stock.buffers.planned_draws[hospital_id],
             job_costs=self._select_costs(session, state, state.privacy_costs.jobs if has_all_costs else job_ids),
             has_all_costs=has_all_costs,
         )
