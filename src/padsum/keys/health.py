@@ -41,6 +41,8 @@ Words = NDArray[np.uint64]
 Indexes = NDArray[np.intp]
 Mask = NDArray[np.bool_]
 
+_TWO_BIT_MASKS = np.array([1 << index // 64 | 1 << index % 64 for index in range(4096)], np.uint64)
+
 
 class HealthTests:
     """One instance tests all links of a hospital in both directions, so it also finds key that two of them share.
@@ -84,7 +86,10 @@ class HealthTests:
 
     def _compute_fingerprints(self, data: Bytes, offsets: Indexes) -> Words:
         words = _view_words(data)
-        fingerprints: Words = words[offsets] * self._multipliers[0] + words[offsets + 8] * self._multipliers[1]
+        return self._combine_words(words[offsets], words[offsets + 8])
+
+    def _combine_words(self, first_words: Words, second_words: Words) -> Words:
+        fingerprints: Words = first_words * self._multipliers[0] + second_words * self._multipliers[1]
         return fingerprints
 
     def _find_repeated_rows(
@@ -118,7 +123,8 @@ class HealthTests:
         """A restored device may cut its key anew, so an earlier sample can be at any offset."""
         if not self._has_device:
             return np.empty(0, np.intp)
-        fingerprints = self._compute_fingerprints(data, np.arange(len(data) - SAMPLE_BYTES + 1))
+        words = _view_words(data).copy()
+        fingerprints = self._combine_words(words[:-8], words[8:])
         short_fingerprints = self._compute_short_fingerprints(data[: SAMPLE_BYTES - 1])
         return np.concatenate(
             [np.flatnonzero(self._history.match_fingerprints(each)) for each in (fingerprints, short_fingerprints)]
@@ -142,23 +148,24 @@ def _view_words(data: Bytes) -> Words:
 
 
 class _BloomFilter:
+    """A fingerprint's four bits lie in one word, so that a look-up costs one cache miss."""
+
     def __init__(self) -> None:
-        self._bits: Bytes = np.zeros(2 ** (FILTER_INDEX_BITS - 3), np.uint8)
+        self._words: Words = np.zeros(2 ** (FILTER_INDEX_BITS - 6), np.uint64)
 
     def add_fingerprints(self, fingerprints: Words) -> None:
-        np.bitwise_or.at(self._bits, *self._locate_bits(fingerprints))
+        np.bitwise_or.at(self._words, *self._locate_bits(fingerprints))
 
     def match_fingerprints(self, fingerprints: Words) -> Mask:
-        byte_indexes, masks = self._locate_bits(fingerprints)
-        is_match: Mask = np.logical_and.reduce(self._bits[byte_indexes] & masks)
+        indexes, masks = self._locate_bits(fingerprints)
+        is_match: Mask = self._words.take(indexes) & masks == masks
         return is_match
 
     @staticmethod
-    def _locate_bits(fingerprints: Words) -> tuple[Indexes, Bytes]:
-        """Return the byte index and the mask of each fingerprint's two bits, as two rows."""
-        shifts = np.array([[64 - FILTER_INDEX_BITS], [64 - 2 * FILTER_INDEX_BITS]], np.uint64)
-        indexes = (fingerprints >> shifts).astype(np.intp) & (2**FILTER_INDEX_BITS - 1)
-        return indexes >> 3, (1 << (indexes & 7)).astype(np.uint8)
+    def _locate_bits(fingerprints: Words) -> tuple[Indexes, Words]:
+        """Return the word index and the mask of each fingerprint, from its high bits."""
+        values = (fingerprints >> np.uint64(64 - 24 - (FILTER_INDEX_BITS - 6))).astype(np.intp)
+        return values >> 24, _TWO_BIT_MASKS.take(values & 4095) | _TWO_BIT_MASKS.take(values >> 12 & 4095)
 
 
 class _FingerprintHistory:
