@@ -26,7 +26,7 @@ session, as after a job change, destroys nothing.
 
 **Cost.** With devices, every reconnection, move between aggregators and change of leader loses the buffer: 1.1 pads and 10 s of use
 per link. With 12 hospitals and full devices, unpaced rounds then pause for about 2 s more.
-Each link message has one more integer. The fix also [keeps out a site that keeps reconnecting](reconnecting-site.md).
+Each link message has one more integer. The fix also [kept out a site that keeps reconnecting](reconnecting-site.md), so the second rejected option was later built for one leader's term.
 
 **Tests.** `test_resumed_memory_snapshot_repeats_no_pad`,
 `test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session` and

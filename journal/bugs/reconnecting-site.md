@@ -1,6 +1,6 @@
-# With key devices, a site that keeps reconnecting never contributes
+# With key devices, a site that keeps reconnecting never contributed
 
-**Open,** after two attempts. **Found** by an independent test of key delivery, by a model. With a refill of 17 s and a reset every 7 s, a site was in none of 10 rounds.
+**Fixed** at the third attempt. **Found** by an independent test of key delivery, by a model. With a refill of 17 s and a reset every 7 s, a site was in none of 10 rounds.
 
 **Cause.** The fix for [resumed snapshots](memory-snapshots.md) destroys a hospital's drawn key at each new session, since another run
 may have used it. Nothing inside a snapshot can show that it has not.
@@ -24,4 +24,17 @@ On real processes, with 12 hospitals, a round every 12 s and a reset every 7 s, 
 
 Both are worse than one site's absence.
 
-**Test.** `test_pad_accumulates_over_sessions_that_are_shorter_than_its_refill`, an expected failure.
+**Fix.** Another run can have used the buffer only under a plan. So each acceptance of a session carries the number of this term's rounds that have listed the hospital as a
+contributor, and the sum of their IDs. The hospital keeps the same two numbers for its draws, and keeps its key only if the term and both numbers agree. Neither the device
+nor a peer is asked, so neither bug of the tokens can return.
+
+| Rejected on paper | Why |
+|---|---|
+| The ID of the last plan | Plans of different jobs arrive out of order |
+| The number alone | A late draw for an earlier plan would hide a later plan that another run has served |
+| Counting plans at their arrival | A snapshot between a plan and its draw would keep key that the other run has used |
+
+**Cost.** This trusts the leader, as the former rule did: a lying leader could already keep the old session open for a resumed run. The lie is now easier to tell.
+A change of leader, and a plan that was lost or declined, still cost the buffer. The fix was not run with real snapshots.
+
+**Tests.** `tests/keys/test_sessions.py`.

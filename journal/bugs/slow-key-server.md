@@ -18,17 +18,29 @@ report that was overdue stays fresh for that much longer. A server that has neve
 | **Overdue reports also stay fresh** | 12 and 2, with every request delayed. With 10 s and a round every 30 s, 4 and 0 |
 
 **Why it was undone.** It also readmitted a single slow server, which then [nearly stopped rounds that did not need it](slow-key-server-readmitted.md).
-One slow server is likelier than all, so this bug stays open.
+One slow server is likelier than all, so the bug stayed open.
 
 **What a fix needs.** Slow links should count only while no round can be planned without them. A hospital cannot decide that: when its own path is
-slow, all its servers look slow too. So stock reports must mark slow links without waiting for their servers, and the leader must plan without them first. This was not built.
+slow, all its servers look slow too. So stock reports must mark slow links without waiting for their servers, and the leader must plan without them first.
 
-**Test.** `test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds`, an expected failure.
+**Test.** `test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds`.
 
 ## One server just within its timeout
 
 Found while checking the undo, and older than the attempt. With one server of four at 4.5 s, 16 hospitals saved 29 of 57 due rounds and abandoned 6.
 The status was often `healthy`, or blamed links or a coordinator. By the code, any reply within 6 s keeps a server in the plans, and a hospital's
-stock report and draw wait for its slowest server. This needs the same fix, and stays open: a lower limit would stop training sooner when all servers are slow.
+stock report and draw wait for its slowest server. This needs the same fix: a lower limit would stop training sooner when all servers are slow.
 
-**Test.** `test_shard_that_is_much_slower_than_the_others_is_reported`, an expected failure.
+**Test.** `test_shard_that_is_much_slower_than_the_others_is_reported`.
+
+## Fix
+
+The attempt's half is back: a request stays open for 30 s, its late reply sets the later timeouts, and one long probe runs beside the short ones. The other half is new.
+A stock report waits 1.5 s at most, and not at all for a server that is known to be slow. It then has that server's last sample, less two pads for each later round, and its latency.
+Each job plans without the links that are slow for its interval, if they are a minority and the rest permit a round.
+
+Giving every call the plan's timeout was rejected: a hung server would block each draw for a quarter of the round's timeout instead of 1.5 s. So the decaying peak stays for the calls of rounds.
+
+SLOWRESULT
+
+**Tests.** The two above, `test_stock_report_does_not_wait_for_a_slow_shard_and_omits_the_key_of_later_rounds` and `tests/scheduling/test_slow_links.py`.

@@ -38,3 +38,17 @@ plus swap, and so permits swapping under global pressure.
 | A 600 needs `key_age_is_confirmed`, which `init` and `member add` store beside a typed one | Chosen. The mark travels with the value through every rewrite, and old files still open |
 
 One gap remains: `init` takes its input as typed, also if that is an old authority's `federation.toml`.
+
+## Draining a dedicated pool
+
+A store that holds key for a day kept its hospital out for a day after each start, which invites a false `max_key_age_s`. With `drain_pools`, an empty pool dates all later key.
+
+| Option | Verdict |
+|---|---|
+| Count the stored keys, and discard that many | Assumes first in, first out, which the standard does not state |
+| Take a refused draw as empty | A failing device refuses too |
+| Drain once, and give each key the time of the last empty status | An idle pool is never empty again, so its key would soon count as expired |
+| Pass the peer's empty status through the leader | It would be unauthenticated |
+| Each end drains every sixth of the lifetime, and takes key only within a third of it after its own empty status | Chosen. Every key counts as that old, so buffers and expiry are unchanged |
+
+The cost is a request for all key that the link generates. A pool that gains a key faster than a round trip is never seen empty, and is reported. Only a mock was tested.

@@ -60,6 +60,15 @@ Twelve hospitals, the default head, a mock device in one Python process, on a sh
 The first device needs about 100,000 requests per round, near the limit of that mock on a loaded machine. `doctor` first
 judged by the wide field and nearly failed it (59.3 s of 60), so it now requires the cadence only of narrow pads.
 
+## Many jobs
+
+One announced pad size, the largest, gave a buffer one pad for all jobs, and keys of a 64th of it: beside a pad of 2 MB, one of 4 KB took a key of 32 KB.
+The leader now announces, per direction, the smallest pad, the largest, and their sum over the sender's jobs. The smallest sets the key size. Alone that rule would
+cut a large pad into 32-byte keys, so keys grow up to an eighth of the smallest pad where the largest would have over 4,096.
+
+A link with its own pool is filled for all of its sender's jobs, not only for the planned rounds: a skipped slow link would otherwise never gain a pad.
+Hospitals in no cohort, and hubs towards other hospitals, buffer nothing. The leader's test for a full link therefore looks only at directions below their target.
+
 ## Found on the way
 
 The test for repeated `dec_keys` took any error for a refusal, so one transient 503 passed a repeating device. It is now
