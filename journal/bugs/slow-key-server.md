@@ -41,6 +41,12 @@ Each job plans without the links that are slow for its interval, if they are a m
 
 Giving every call the plan's timeout was rejected: a hung server would block each draw for a quarter of the round's timeout instead of 1.5 s. So the decaying peak stays for the calls of rounds.
 
-SLOWRESULT
+Real processes, 16 hospitals, four key servers and a round every 3 s; one run of 105 s each, with the delay from 20 s after the servers' start:
+
+| Delay of each request | Rounds saved of 35, and abandoned |
+|---|---|
+| One server, 4.5 s | 34 and 1, all with 16 hospitals |
+| One server, 14 s | 34 and 1, all with 16 hospitals |
+| All servers, 7 s | 8 and 2: a pause of 44 s, then a round about every 14 s |
 
 **Tests.** The two above, `test_stock_report_does_not_wait_for_a_slow_shard_and_omits_the_key_of_later_rounds` and `tests/scheduling/test_slow_links.py`.

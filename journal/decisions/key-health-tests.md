@@ -41,3 +41,9 @@ About 3.4 ns per byte for replies of 130 KB, as much as generating the key: 1.2 
 profile is flat; the history's cache misses are a quarter. On the batch path only the sender tests a pad, because the round
 verifies that the copy is equal. The recipient records the copy's start, so that it never masks with key that it has
 received.
+
+## The cost of the look-up at every offset
+
+With devices, the Bloom filter cost two cache misses per key byte. A fingerprint's bits now lie in one word, four instead of two, and the
+fingerprints of all offsets come from two slices instead of two gathers. Together, on blocks of 12.8 KB after 12.8 MB of history, in three alternating runs on a busy
+32-core machine: 211, 204 and 178 ns per byte before; 119, 118 and 111 after. The filter only spares a search, so the results of the tests are the same.

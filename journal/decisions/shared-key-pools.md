@@ -13,7 +13,7 @@ A group is a pool with a link's expiry. One that cannot supply all links of a dr
 |---|---|
 | Divide a group's rate by each server's links | Capacity would not go to the links in use, which is what the planner exploits |
 | Servers lease key from each other | A protocol and its failures, only for a simulator |
-| One key server | Chosen. It takes a quarter of a core in `shared_capacity` with standard calls |
+| One key server | Chosen. It takes up to a third of a core in `shared_capacity` with standard calls |
 
 The totals of generated and expired key remain those of the links.
 
@@ -31,4 +31,11 @@ The totals of generated and expired key remain those of the links.
 
 `shared_capacity` with `key.standard_only = true`, 490 s, on a shared 32-core machine:
 
-RUNTABLE
+| Run | Weighted updates/h | Intervals of `all-sites` on time | Rounds abandoned |
+|---|---|---|---|
+| 1 | 17,251 | 7 of 8; it missed the first | 1 |
+| 2 | 16,156 | 6 of 8 | 1 |
+
+The paced job was late in both. The likely cause, which was not traced, is that a shared pool serves the buffers in the order of their requests, whatever their jobs' priority.
+
+For one unpaced job on 14 hospitals, with 200 KB/s per site and a trunk of 150 KB/s, `doctor` named the trunk and predicted 14,537 updates/h. The run gave 16,036.
