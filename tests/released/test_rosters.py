@@ -22,7 +22,7 @@ def test_roster_keeps_its_fields_and_verifies_after_it_is_sent_and_stored_again(
         signed, stored = decode_roster_file(path.read_bytes()), json.loads(path.read_text())
         fields = json.loads(msgspec.json.encode(signed.statement))
         assert fields["format_version"] == stored["roster"].pop("format_version")
-        defaults = {"revoked_keys": [], "revoked_etcd_serials": [], "endpoints": [], "hub_ids": None}
+        defaults = {"revoked_keys": [], "revoked_etcd_serials": [], "endpoints": [], "hub_ids": None, "sae_names": []}
         assert fields["roster"] == defaults | stored["roster"]
         for name in ("keys", "removals"):
             assert fields[name] == stored.get("key_record", {}).get(name, [])
@@ -49,12 +49,14 @@ def test_roster_that_an_earlier_release_has_stored_without_its_key_record_is_no_
     assert find_conflict(stored, decode_roster_file(data)) is None
 
 
-def test_old_signature_covers_no_hubs(tmp_path):
+def test_old_signature_covers_no_hubs_or_sae_ids(tmp_path):
     public_key = extract_public_key(tmp_path, FOURTH_COMMIT)
     signed = decode_roster_file((tmp_path / "federation/authority/roster.json").read_bytes())
     fields = msgspec.msgpack.decode(signed.content)
     fields["roster"]["hub_ids"] = [1]
-    assert verify_roster(SignedRoster(msgspec.msgpack.encode(fields), signed.signature), public_key).hub_ids is None
+    fields["roster"]["sae_names"] = [{"hospital_id": 1, "sae_id": "other"}]
+    roster = verify_roster(SignedRoster(msgspec.msgpack.encode(fields), signed.signature), public_key)
+    assert (roster.hub_ids, roster.sae_names) == (None, ())
 
 
 @pytest.mark.parametrize(
