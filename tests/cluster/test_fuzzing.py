@@ -12,7 +12,7 @@ import pytest
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
 from padsum.coordinator.maintenance_requests import GetLogPosition
-from padsum.datapath.blobs import BlobReceiver
+from padsum.datapath.blobs import BlobInbox
 from padsum.keys import etsi, wire
 from padsum.learning.model import load_model
 from padsum.operations.client import OperatorClient
@@ -66,13 +66,13 @@ def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode
 
 async def send_random_messages(connection, fuzzer, stock, received_counts):
     """Follow the protocol just far enough to be planned into a round, and return when that round ends."""
-    task_id, blobs = "", BlobReceiver()
+    task_id, blobs = "", BlobInbox(lambda _: False)
     # Which random messages are sent depends on timing, and all of them may be valid. This one is never.
     connection.send(messages.encode_message(messages.Witness(None))[:-1])
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
-        match blobs.attach_blob(message, is_subscribed=False):
+        match blobs.attach_blob(message):
             case messages.BlobPart():
                 blobs.add_part(message)
                 continue

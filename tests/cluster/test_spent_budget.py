@@ -65,7 +65,7 @@ def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp
 
         output = recover_from_backup(cluster, tmp_path / "backup")
 
-        assert "whole budget, epsilon 8 for the last one" in output
+        assert "counts the job's whole budget" in output and "Its whole budget is epsilon 8." in output
         expected_states = ["closed"] * 11 + ["uncertain"]
         wait_until(lambda: [read_account(key).state for key in range(12)] == expected_states, "the sites close the job")
         assert [read_account(key).spent_cost for key in range(11)] == own_costs[:11]
