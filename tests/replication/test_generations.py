@@ -280,7 +280,7 @@ async def test_recovery_is_refused_unless_it_keeps_the_listed_log(cluster, no_ex
         with pytest.raises(ReplicationError, match="is not the listed one"):
             await replica.handle_operator_request(request)
         assert replica.needs_witnesses
-        summary = await replica.summarize_log([])
+        summary = await replica.summarize_log()
         assert summary.unknown_entries[0] == cluster.saved_entries[-1]
         assert summary.wall_time == cluster.saved_entries[0].wall_time
 
