@@ -17,4 +17,6 @@ threshold: key is short only beyond two stock lifetimes, and a job has stalled o
 for more hospitals. So an outage clears after three rounds, while a job at 1.2 intervals per round, or one that alternates long and short rounds, stays late.
 The monitor also adds up the time per cause of waiting, with a decay per round, and reports the largest: the momentary cause is often only the clock.
 
-**Limits.** A job that is steadily up to 10% slow counts as on schedule. A new leader knows only the last saved round, and needs a missed interval of its own.
+The scheduler has since moved to the [fixed grid](key-allocator.md), and the count restarts at the end of a grid interval. Every missed interval now shows.
+
+**Limits.** A new leader knows only the last saved round, and needs a missed interval of its own.
