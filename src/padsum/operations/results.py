@@ -44,17 +44,24 @@ async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
             yield client
 
 
+def _select_job(source: ResultSource, jobs: list[JobInfo], reference: str | int | None) -> JobInfo:
+    """A hospital also lists the jobs that a recovery has lost, which are never the default."""
+    if reference is None and isinstance(source, SiteResults):
+        jobs = [job for job in jobs if job.is_unfinished or job.number == source.current_number] or jobs
+    return select_job(jobs, reference)
+
+
 async def find_job(source: ResultSource, reference: str | int | None) -> JobInfo:
     """See `select_job`."""
     if not (jobs := await source.list_jobs()) and reference is None:
         raise NoJobError
-    return select_job(jobs, reference)
+    return _select_job(source, jobs, reference)
 
 
 async def find_job_number(source: ResultSource, reference: str | None) -> int | None:
     """Return None for the default of a source without jobs, which then raises its own error."""
     jobs = await source.list_jobs()
-    return select_job(jobs, reference).number if jobs or reference is not None else None
+    return _select_job(source, jobs, reference).number if jobs or reference is not None else None
 
 
 async def fetch_progress(source: ResultSource, job_reference: str | None = None) -> JobProgress:

@@ -75,6 +75,11 @@ class SiteResults:
         if self._current_path is None and (job is None or _has_left(config)):
             self._current_path = next(reversed(paths.values()), None)
 
+    @property
+    def current_number(self) -> int | None:
+        """The site's current job, if it has a stored model."""
+        return next((number for number, path in self._paths.items() if path == self._current_path), None)
+
     async def list_jobs(self) -> list[JobInfo]:
         jobs = []
         for number, path in self._paths.items():

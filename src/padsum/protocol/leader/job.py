@@ -28,7 +28,7 @@ from padsum.protocol.leader.sessions import Session
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.log import Entry, JobState, LogState, RoundAbandoned, RoundClosed, RoundSaved
+from padsum.protocol.log import Entry, JobScheduled, JobState, LogState, RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.messages import (
     HolderProbe,
     JobRemoved,
@@ -190,6 +190,9 @@ class JobCoordinator:
         effects = self._publisher.publish_change(job, self._get_history(), self.handle_roster(state, now))
         if job.version_entry is not None and job.version_entry.index == state.index:
             effects += self._publisher.publish_head(LogHead(job.version_entry))
+        elif (entry := state.version_entry) and entry.index == state.index and isinstance(entry.body, JobScheduled):
+            # A pause is no model version, so no other message makes the subscribers its witnesses.
+            effects.insert(0, Send(self._sessions.get_accepted_ids(), LogHead(entry)))
         return effects
 
     def handle_removal(self, now: float) -> list[Effect]:
