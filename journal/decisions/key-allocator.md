@@ -46,7 +46,7 @@ A prototype, which is not in this release, keeps spares for one failed holder in
 
 | With that prototype | Weighted updates/h | On time; worst job | Cohort listed |
 |---|---|---|---|
-| `consortium`; with seed 7 | 177,941; 175,093 | about 99% and 92%; about 100% and 96% | 97% |
+| `consortium`; with seed 7 | 177,941; 175,093 | 98.8% and 92%, just below the target; 99.5% and 96% | 97% |
 | `cohorts` with seeds 7 and 8, which has no paced job | 179,045; 183,725 | | 98% |
 | `reference`, likewise | 162,444 | | |
 
