@@ -180,7 +180,9 @@ class JobControl:
         try:
             yield
         finally:
-            del self._pending_statuses[job_id]
+            # A queued job can begin to start before the request that has queued it returns.
+            if self._pending_statuses.get(job_id) == status:
+                del self._pending_statuses[job_id]
 
     def _find_startable_job(self) -> str | None:
         job_id = next((key for key, job in self.term.leader.state.jobs.items() if job.status == "queued"), None)
