@@ -91,6 +91,22 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [scaling-beyond-400](decisions/scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
 | | [aggregators](decisions/aggregators.md), [cpu-per-update](decisions/cpu-per-update.md), [round-cpu](decisions/round-cpu.md) | Beyond one event loop; the CPU time of an update |
 
+## Many jobs and shared key capacity
+
+- [Differences between cohorts](decisions/cohort-privacy.md)
+- [Staged blobs, and the CPU time of a commit](decisions/commit-cost.md)
+- [Choosing holders by price](decisions/holder-prices.md)
+- [Starting, changing and ending many jobs](decisions/job-control.md)
+- [Sharing the key between jobs](decisions/key-allocator.md)
+- [A site's own outage is not its route's fault](decisions/route-avoidance.md)
+- [Key pools that several links share](decisions/shared-key-pools.md)
+- [Many jobs at one hospital](decisions/site-jobs.md)
+- [One verdict for many jobs](decisions/status-of-many-jobs.md)
+- [Prunes, the job index and recovery for interleaved jobs](decisions/storage-per-job.md)
+- [A stream per job on every connection](decisions/streams-per-job.md)
+- [A session, and one subscription per job](decisions/subscriptions.md)
+- [Waiting for failed sites while others fail](decisions/waiting-under-churn.md)
+
 ## Switches that are off by default
 
 | Switch | Entry |
