@@ -74,9 +74,6 @@ def estimate_demand(
     if len(availability.cohort_ids) < policy.min_participants:
         return None
     is_striped = settings.scheme == "striped"
-    if not is_striped:
-        # A sparse graph's edges are chosen among the links that hold a pad.
-        network = replace(network, stock_bytes=network.capacity_bytes)
     planner: Planner = (
         StripedPlanner(policy, settings, failures, availability) if is_striped else GraphPlanner(policy, settings)
     )
