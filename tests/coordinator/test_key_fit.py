@@ -36,6 +36,13 @@ def test_configured_timeout_decides_how_long_key_is_usable():
     assert create_capacity(lifetime_s=10.0, timeout_s=3.0).check_job(create_vector_job(25), 60) is None
 
 
+def test_sparse_graph_admits_a_job_that_fits():
+    capacity = create_capacity(scheme="graph", graph_degree=6)
+    assert capacity.check_job(create_vector_job(25), 600) is None
+    with pytest.raises(ConfigError, match="can never hold"):
+        capacity.check_job(create_vector_job(32_000_000), 600)
+
+
 def test_warning_names_the_trunk_that_a_running_job_needs_too():
     running = JobDemand(KeyDemand(Layout("striped", IDS, IDS[:16]), 9000), period_s=40, interval_s=60)
 

@@ -33,7 +33,10 @@ BUGS = {
     "admission_ignores_earlier_jobs": (
         "exceeds its limit",
         ("prune",),
-        {f"{BUDGET}.find_shortage": return_constant(None)},
+        {
+            f"{BUDGET}.find_shortage": return_constant(None),
+            "coordinator.admission.Admission._check_budgets": return_constant([]),
+        },
     ),
     "decisions_are_read_once": (
         "consent",

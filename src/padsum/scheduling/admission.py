@@ -80,6 +80,10 @@ def estimate_demand(
     demand = None
     for coverage in (Coverage.USUAL, Coverage.ALL):
         proposal = planner.propose_round(network, sizer, get_min_period_s(settings), coverage)
+        if not (proposal.layout or proposal.awaited_layout) and math.isfinite(proposal.period_s):
+            # A sparse graph is chosen by the stock, so it has no layout until the links hold key.
+            stocked = replace(network, stock_bytes=network.project_stock(len(network.hospital_ids) * proposal.period_s))
+            proposal = planner.propose_round(stocked, sizer, get_min_period_s(settings), coverage)
         if (layout := proposal.layout or proposal.awaited_layout) is None:
             break
         key_demand = KeyDemand(layout, proposal.link_bytes // (1 + is_striped))
