@@ -100,6 +100,16 @@ def import_data(
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
     one_image_per_patient: OneImagePerPatientOption = False,
+    # Gives each patient their own lifetime budget. Off because IDs that change between exports would renew it; turn
+    # it on if a patient has the same ID in all of them (journal/decisions/patient-budgets.md).
+    bundle_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--stable-patient-ids",
+            metavar="BUNDLE",
+            help="Declare that a patient has the same ID in all your imports, so that each has their own budget.",
+        ),
+    ] = None,
     skip_invalid: Annotated[
         bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
     ] = False,
@@ -114,6 +124,7 @@ def import_data(
     """Embed labelled images into a data set. Run it again to resume, or after adding images."""
     from padsum.datasets.importer import PROBLEMS_NAME, import_dataset
     from padsum.datasets.summary import describe_dataset
+    from padsum.operations.patient_secret import load_patient_secret
 
     options = _build_options(context)
     with show_progress("Embedding") as report_progress:
@@ -125,6 +136,7 @@ def import_data(
             skip_invalid=skip_invalid,
             keep_images=keep_images,
             image_size=image_size,
+            patient_secret=None if bundle_directory is None else load_patient_secret(bundle_directory),
             worker_count=worker_count,
             report_progress=report_progress,
         )

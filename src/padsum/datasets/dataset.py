@@ -1,7 +1,8 @@
 """The embedded data set and its stored format: `dataset.json` and one `.npy` file per split and array."""
 
+import hashlib
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any, Final
@@ -19,7 +20,7 @@ MANIFEST_NAME: Final = "dataset.json"
 LEDGER_DIRECTORY_NAME: Final = "ledgers"
 MISSING_LABEL: Final = -1
 SPLIT_NAMES: Final = ("train", "validation", "test")
-ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images")
+ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images", "patient_hashes")
 MAX_FEATURE_COUNT: Final = 16_384
 MAX_LABEL_COUNT: Final = 256
 
@@ -37,21 +38,25 @@ class Examples:
 
     `patient_indices` (example_count,) is equal for the rows of one patient, or None if the patients are unknown. In a
     stored data set it never decreases, so a patient's rows are adjacent. `images` (example_count, size, size) holds
-    gray values from 0 to 255, or is None unless the import kept them.
+    gray values from 0 to 255, or is None unless the import kept them. `patient_hashes` (example_count,) identifies a
+    row's patient in all imports with the same `Dataset.patient_secret_id`, and is None without one.
     """
 
     features: NDArray[np.float32]
     labels: NDArray[np.int8]
     patient_indices: NDArray[np.int32] | None = None
     images: NDArray[np.uint8] | None = None
+    patient_hashes: NDArray[np.uint64] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
 
     def select_rows(self, indices: NDArray[np.intp] | slice) -> "Examples":
-        patient_indices = None if self.patient_indices is None else self.patient_indices[indices]
-        images = None if self.images is None else self.images[indices]
-        return Examples(self.features[indices], self.labels[indices], patient_indices, images)
+        return Examples(**{name: array[indices] for name, array in vars(self).items() if array is not None})
+
+    def iterate_digests(self) -> Iterator[bytes]:
+        """Yield 8 bytes per row, which identify its image in all imports with the same backbone."""
+        return (hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in np.asarray(self.features))
 
 
 @dataclass(frozen=True)
@@ -70,6 +75,7 @@ class Dataset:
     # Those of the manifest.
     revision: str = field(default="", compare=False)
     importer_version: str = field(default="", compare=False)
+    patient_secret_id: str = ""
 
     @property
     def has_patients(self) -> bool:
@@ -110,6 +116,8 @@ class DatasetManifest(_Versioned, frozen=True):
     checksums: dict[str, dict[str, int]] = {}
     # The release that has assigned the splits. It is empty for releases up to 0.3.0, also after `padsum data upgrade`.
     importer_version: str = ""
+    # That of the secret which keys `Examples.patient_hashes`. It is empty unless the IDs were declared stable.
+    patient_secret_id: str = ""
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -121,6 +129,8 @@ class DatasetManifest(_Versioned, frozen=True):
             layouts["patient_indices"] = ("<i4", ())
         if self.image_size is not None:
             layouts["images"] = ("|u1", (self.image_size, self.image_size))
+        if self.patient_secret_id:
+            layouts["patient_hashes"] = ("<u8", ())
         return layouts
 
 
@@ -189,27 +199,28 @@ def read_manifest(directory: Path) -> DatasetManifest:
         raise DataError(f"cannot read {path}: {error}") from error
 
 
+def map_array(directory: Path, manifest: DatasetManifest, split_name: str, array_name: str) -> NDArray[Any]:
+    """Map one of `manifest.get_array_layouts()` into memory, and verify its checksum."""
+    path = get_array_path(directory, manifest.revision, split_name, array_name)
+    try:
+        array: NDArray[Any] = np.lib.format.open_memmap(path.absolute(), mode="r")
+    except (OSError, ValueError) as error:
+        raise DataError(f"cannot read {path}: {error}; import the data again") from error
+    dtype, row_shape = manifest.get_array_layouts()[array_name]
+    expected_shape = (manifest.example_counts.get(split_name), *row_shape)
+    if array.shape != expected_shape or array.dtype != dtype:
+        raise DataError(f"{path} holds {array.dtype} {array.shape}; expected {np.dtype(dtype)} {expected_shape}")
+    checksum = manifest.checksums.get(split_name, {}).get(array_name)
+    if checksum is not None and checksum != zlib.crc32(array.ravel().data):
+        raise DataError(f"{path} is damaged: it does not have checksum={checksum}; import the data again")
+    return array
+
+
 def load_dataset(directory: Path) -> Dataset:
     """Map the data set in `directory` into memory, and verify its checksums."""
     manifest = read_manifest(directory)
-
-    def map_array(split_name: str, array_name: str, dtype: str, row_shape: tuple[int, ...]) -> NDArray[Any]:
-        path = get_array_path(directory, manifest.revision, split_name, array_name)
-        try:
-            array: NDArray[Any] = np.lib.format.open_memmap(path.absolute(), mode="r")
-        except (OSError, ValueError) as error:
-            raise DataError(f"cannot read {path}: {error}; import the data again") from error
-        expected_shape = (manifest.example_counts.get(split_name), *row_shape)
-        if array.shape != expected_shape or array.dtype != dtype:
-            raise DataError(f"{path} holds {array.dtype} {array.shape}; expected {np.dtype(dtype)} {expected_shape}")
-        checksum = manifest.checksums.get(split_name, {}).get(array_name)
-        if checksum is not None and checksum != zlib.crc32(array.ravel().data):
-            raise DataError(f"{path} is damaged: it does not have checksum={checksum}; import the data again")
-        return array
-
-    layouts = manifest.get_array_layouts()
     train, validation, test = (
-        Examples(**{name: map_array(split_name, name, *layout) for name, layout in layouts.items()})
+        Examples(**{name: map_array(directory, manifest, split_name, name) for name in manifest.get_array_layouts()})
         for split_name in SPLIT_NAMES
     )
     return Dataset(
@@ -223,4 +234,5 @@ def load_dataset(directory: Path) -> Dataset:
         manifest.split_fractions,
         manifest.revision,
         manifest.importer_version,
+        manifest.patient_secret_id,
     )

@@ -23,6 +23,7 @@ from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.label_map import read_label_map
 from padsum.datasets.ownership import inherit_owner
+from padsum.datasets.patient_hashes import PatientSecret, compare_earlier_import
 from padsum.datasets.policy import Selection
 from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
 from padsum.datasets.source import UNASSIGNED_SPLIT, Source, SourceOptions
@@ -74,15 +75,19 @@ def import_dataset(
     skip_invalid: bool = False,
     keep_images: bool = False,
     image_size: int | None = None,
+    patient_secret: PatientSecret | None = None,
     worker_count: int | None = None,
     report_progress: ProgressCallback | None = None,
 ) -> ImportReport:
     """Embed `source_path` into a data set in `output_directory`, reusing the embeddings cached there.
 
     Any problem raises DataError unless `skip_invalid` is set. Either way, PROBLEMS_NAME lists all problems.
-    `keep_images` also stores the images, resized to `image_size` or else to the backbone's size.
+    `keep_images` also stores the images, resized to `image_size` or else to the backbone's size. `patient_secret`
+    declares that a patient has the same ID in all of the site's imports, and keys the stored hash of that ID.
     """
     options = options or SourceOptions()
+    if patient_secret and options.one_image_per_patient:
+        raise ConfigError("--stable-patient-ids needs a patient ID for every image, so omit --one-image-per-patient")
     source = _open_source(source_path, options)
     if _lacks_all_patients(source, options):
         raise DataError(f"{source_path} has no patient IDs, which privacy needs; {PATIENT_ID_HINT}")
@@ -107,15 +112,23 @@ def import_dataset(
         _record_problems(output_directory, report.problems, skip_invalid)
         if not len(report.labels):
             raise DataError("\n  ".join([f"{source_path} has no usable example", *report.notes]))
+        secret_id = patient_secret.secret_id if patient_secret else ""
+        patient_hashes = patient_secret.hash_keys(report.patient_keys) if patient_secret else None
 
         def read_examples(rows: NDArray[np.intp]) -> Examples:
             features = cache.read_features([digest.tobytes() for digest in report.digests[rows]])
             images = _read_spooled_images(spool, report.item_indices[rows], kept_size) if kept_size else None
             return Examples(
-                features.reshape(-1, feature_count), report.labels[rows], report.patient_indices[rows], images
+                features.reshape(-1, feature_count),
+                report.labels[rows],
+                report.patient_indices[rows],
+                images,
+                None if patient_hashes is None else patient_hashes[rows],
             )
 
         order = np.argsort(report.patient_indices, kind="stable")
+        if note := compare_earlier_import(output_directory, secret_id, map(read_examples, iterate_row_batches(order))):
+            report.notes.append(note)
         batches_by_split = {
             name: map(read_examples, iterate_row_batches(order[report.split_indices[order] == index]))
             for index, name in enumerate(SPLIT_NAMES)
@@ -124,7 +137,7 @@ def import_dataset(
         template = Dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
-        template = replace(template, importer_version=version("padsum"))
+        template = replace(template, importer_version=version("padsum"), patient_secret_id=secret_id)
         is_split_by_id = (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient
         if is_split_by_id and report.has_canonical_splits:
             template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))

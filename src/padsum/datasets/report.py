@@ -1,7 +1,7 @@
 """The usable examples of a source, with their patients and splits, once every item has been read."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final, TypeAlias
 
 import numpy as np
@@ -45,6 +45,8 @@ class SourceReport:
     notes: list[str]
     # Whether every patient has the split of their ID's canonical form. Another spelling may have another split.
     has_canonical_splits: bool
+    # An unkeyed hash of the canonical form of the patient's ID, or of the image without one. It is never stored.
+    patient_keys: NDArray[np.uint64] = field(repr=False)
 
 
 def build_report(
@@ -115,6 +117,7 @@ def build_report(
         problems=problems,
         notes=notes,
         has_canonical_splits=np.array_equal(splits, canonical_splits),
+        patient_keys=canonical_keys[is_kept],
     )
 
 

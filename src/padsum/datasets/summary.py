@@ -42,6 +42,8 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
         if examples.patient_indices is not None
     ]
     yield f"Patients: {', '.join(counts) or 'unknown; import the data again, or see `padsum data upgrade`'}."
+    if dataset.patient_secret_id:
+        yield "The patient IDs are declared stable, so each patient has their own lifetime budget."
     if dataset.label_policy:
         yield f"Label policy: {format_options(msgspec.structs.asdict(dataset.label_policy))}"
     else:

@@ -1,10 +1,9 @@
 """Which rows belonged to which patient and split when a job last read them.
 
 Each split has the whole budget, and each patient a sensitivity of 1. Both hold only while no import moves a patient.
-A data set has no patient IDs, so a row is recognized by a digest of its features.
+A data set need not identify its patients, so a row is recognized by a digest of its features.
 """
 
-import hashlib
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal
@@ -79,8 +78,7 @@ def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
     parts = []
     for split_index, examples in enumerate(dataset.splits.values()):
         rows = np.zeros(len(examples), _ROW_TYPE)
-        digests = (hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in np.asarray(examples.features))
-        rows["digest"], rows["split"] = np.frombuffer(b"".join(digests), "<u8"), split_index
+        rows["digest"], rows["split"] = np.frombuffer(b"".join(examples.iterate_digests()), "<u8"), split_index
         if examples.patient_indices is not None:
             rows["patient"] = examples.patient_indices
         parts.append(rows)
