@@ -1,0 +1,28 @@
+"""Applies every check to a Recording."""
+
+from tests.traffic import hospital_checks, key_checks, round_checks, storage_checks
+from tests.traffic.transcript import Transcript
+from tests.traffic.verdict import Verdict
+
+CHECKS = (
+    round_checks.check_rounds,
+    key_checks.check_deliveries,
+    key_checks.check_key_uses,
+    key_checks.check_capacity,
+    key_checks.check_plain_messages,
+    hospital_checks.check_cohorts,
+    hospital_checks.check_removals,
+    hospital_checks.check_versions,
+    storage_checks.check_majority_syncs,
+    storage_checks.check_logs,
+    storage_checks.check_aggregates,
+    storage_checks.check_rebuilds,
+    storage_checks.check_operations,
+)
+
+
+def check_recording(recording, checks=CHECKS):
+    transcript, verdict = Transcript(recording), Verdict()
+    for check in checks:
+        check(transcript, verdict)
+    return verdict

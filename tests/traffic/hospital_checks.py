@@ -1,0 +1,61 @@
+"""Checks which sums and models each hospital gets, and in which order."""
+
+from collections import defaultdict
+
+from padsum.protocol.log import RosterChanged, RoundSaved
+from padsum.protocol.messages import BlobPart, JobAccepted, JobOffer, ModelSnapshot, Publish
+from padsum.protocol.round_messages import Upload
+
+
+def check_cohorts(transcript, verdict):
+    job_ids = {digest: job_id for digest, (job_id, _) in transcript.versions.items()}
+    job_ids |= {entry.body.aggregate_digest: entry.body.job_id for entry in transcript.list_entries(RoundSaved)}
+    cases = {
+        (item.hospital_id, job_ids.get(item.digest), "stored a model") for item in transcript.recording.stored_models
+    }
+    for message_type in (JobOffer, ModelSnapshot, Publish, JobAccepted, BlobPart):
+        for _, hospital_id, _, body in transcript.list_messages(message_type):
+            job_id = job_ids.get(body.digest, body.job_id) if message_type is BlobPart else body.job_id
+            cases.add((hospital_id, job_id, f"received a {message_type.__name__}"))
+    for message in transcript.list_messages(Upload):
+        plan = transcript.plans.get(message.body.round_id)
+        cases.add((message.hospital_id, plan and plan.job_id, "sent an Upload"))
+    for hospital_id, job_id, action in cases:
+        if job_id:
+            is_member = hospital_id in transcript.cohorts.get(job_id, ())
+            verdict.expect("cohort", is_member, f"hospital_id={hospital_id} has {action} of job_id={job_id}")
+
+
+def check_removals(transcript, verdict):
+    """A round that is saved after a roster neither lists a hospital outside it, nor is published to one."""
+    recipient_ids, member_ids = defaultdict(set), set()
+    for message in transcript.list_messages(Publish):
+        recipient_ids[message.body.entry.entry_hash].add(message.hospital_id)
+    for entry in transcript.final_log:
+        if isinstance(body := entry.body, RosterChanged):
+            member_ids = set(body.signed_roster.roster.hospital_ids)
+        elif isinstance(body, RoundSaved):
+            former_ids = {*body.participant_ids, *recipient_ids[entry.entry_hash]} - member_ids
+            verdict.expect("roster", not former_ids, f"round_id={body.round_id} includes hospital_ids={former_ids}")
+    for operation in transcript.recording.operations:
+        if operation.name == "member remove" and not operation.error:
+            is_removed = operation.number not in member_ids
+            verdict.expect("roster", is_removed, f"the removed hospital_id={operation.number} is a member again")
+
+
+def check_versions(transcript, verdict):
+    """The models that a hospital stores never go back, nor do those under which it uploads. Restarts are included."""
+    stored_models = [(item.hospital_id, item.digest) for item in transcript.recording.stored_models]
+    # An upload may be repeated after that of a later round, so only its first copy counts.
+    uploads = dict.fromkeys((item.hospital_id, item.body.round_id) for item in transcript.list_messages(Upload))
+    plans = transcript.plans
+    used_models = [(hospital_id, plans[key].model_digest) for hospital_id, key in uploads if key in plans]
+    for check_name, models in (("P4 stored versions", stored_models), ("P4 used versions", used_models)):
+        positions = {}
+        for hospital_id, digest in models:
+            job_id, candidates = transcript.versions.get(digest, (None, ()))
+            previous = positions.get((hospital_id, job_id), (0, 0))
+            position = min((item for item in candidates if item >= previous), default=None)
+            message = f"hospital_id={hospital_id}, job_id={job_id}: a model of {sorted(candidates)} follows {previous}"
+            if verdict.expect(check_name, position, message):
+                positions[hospital_id, job_id] = position

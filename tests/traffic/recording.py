@@ -1,0 +1,132 @@
+"""All evidence of a run. No node's audit log is part of it. Times are on this machine's monotonic clock."""
+
+import hashlib
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from padsum.audit.findings import Findings
+from padsum.audit.updates import index_updates, read_update
+from padsum.bench.layout import RunLayout
+from padsum.bench.records import read_records
+from padsum.bench.scenario import Scenario
+from padsum.datapath.blobs import BlobReceiver
+from padsum.protocol.log import Entry
+from padsum.replication.segments import split_frames
+from tests.traffic.decoding import Key, KeyDecoder, Message, SessionDecoder
+from tests.traffic.tap import TAP_DIRECTORY_NAME, Kind, read_tap
+
+OPERATION_FILE_NAME = "operations.jsonl"
+BACKUP_DIRECTORY_NAME = "backup"
+
+
+class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the operator has done or read. With `error`, the outcome is unknown, and with `is_required` a violation."""
+
+    name: str
+    started_at: float
+    ended_at: float
+    error: str = ""
+    is_required: bool = False
+    job_id: str = ""
+    # A removed hospital's ID, the round before which a prune deletes, or the last entry that a restore must keep.
+    number: int = 0
+    # The SHA-256 of a model that was read, and whether it must be the job's latest one.
+    digest: bytes = b""
+    is_current: bool = False
+
+
+class Disk(NamedTuple):
+    """A replica or a backup. `blobs` has each file's content under its own SHA-256, whatever its name."""
+
+    entries: list[Entry]
+    commit_index: int
+    blobs: dict[bytes, bytes]
+
+
+class StoredModel(NamedTuple):
+    time: float
+    hospital_id: int
+    digest: bytes
+
+
+@dataclass
+class Recording:
+    scenario: Scenario
+    operations: list[Operation]
+    disks: dict[str, Disk]
+    backup: Disk
+    messages: list[Message] = field(default_factory=list)
+    keys: list[Key] = field(default_factory=list)
+    stored_models: list[StoredModel] = field(default_factory=list)
+    # By blob digest and coordinator: when both its content and its name were first durable.
+    sync_times: dict[bytes, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
+    # By (round ID, hospital ID): what the benchmark's observer has recorded. Each must match its upload.
+    updates: dict = field(default_factory=dict)
+
+
+class _Record(msgspec.Struct):
+    entry: Entry
+    commit_index: int
+
+
+def read_disk(directory):
+    records = [
+        msgspec.msgpack.decode(payload, type=_Record)
+        for path in sorted(directory.glob("log/*.log"))
+        for payload in split_frames(path.read_bytes())[1:]
+    ]
+    contents = (path.read_bytes() for path in directory.glob("blobs/??/[!.]*"))
+    return Disk(
+        [record.entry for record in records],
+        max((record.commit_index for record in records), default=0),
+        {hashlib.sha256(content).digest(): content for content in contents},
+    )
+
+
+def read_recording(directory):
+    layout = RunLayout(directory)
+    recording = Recording(
+        layout.read_scenario(),
+        list(read_records([directory / OPERATION_FILE_NAME], msgspec.json.Decoder(Operation))),
+        {path.name: read_disk(path / "data/replica") for path in layout.cluster_directory.glob("coordinator-*")},
+        read_disk(directory / BACKUP_DIRECTORY_NAME),
+    )
+    for path in (directory / TAP_DIRECTORY_NAME).glob("coordinator-*/"):
+        _read_syncs(path, recording)
+    for path in (directory / TAP_DIRECTORY_NAME).glob("hospital-*/"):
+        hospital_id = int(path.name.removeprefix("hospital-"))
+        for tap_path in sorted(path.iterdir()):
+            _read_hospital_process(tap_path, hospital_id, recording)
+        for round_id, location in index_updates(layout.history_directory / path.name, Findings()):
+            recording.updates[round_id, hospital_id] = read_update(location)
+    for items in (recording.messages, recording.keys, recording.stored_models):
+        items.sort(key=lambda item: item.time)
+    return recording
+
+
+def _read_syncs(directory, recording):
+    times = {Kind.CONTENT_SYNCED: {}, Kind.NAMES_SYNCED: {}}
+    for path in sorted(directory.iterdir()):
+        for time, kind, _, data in read_tap(path):
+            for start in range(0, len(data), 32):
+                times[kind].setdefault(data[start : start + 32], time)
+    content_times, name_times = times.values()
+    for digest in content_times.keys() & name_times.keys():
+        recording.sync_times[digest][directory.name] = max(content_times[digest], name_times[digest])
+
+
+def _read_hospital_process(path, hospital_id, recording):
+    decoders, sent_parts = {}, BlobReceiver()
+    for time, kind, connection_number, data in read_tap(path):
+        if kind == Kind.MODEL_STORED:
+            recording.stored_models.append(StoredModel(time, hospital_id, data))
+        elif kind == Kind.CONNECTED:
+            is_session = data in (b"coordinator", b"aggregator")
+            decoder = SessionDecoder(hospital_id, sent_parts) if is_session else KeyDecoder(hospital_id)
+            decoders[connection_number] = decoder, recording.messages if is_session else recording.keys
+        else:
+            decoder, items = decoders[connection_number]
+            items += decoder.decode_data(time, kind == Kind.SENT, data)

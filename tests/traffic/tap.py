@@ -1,0 +1,149 @@
+"""A benchmark node with a tap below padsum: `python -m tests.traffic.tap NOTICE_SOCKET BUNDLE`.
+
+At a hospital it records the plaintext of every TLS connection, and each model that replaces a file. At a coordinator it
+records which blobs an fsync has made durable. A record reaches the kernel before its data reaches a socket, so it
+survives SIGKILL. The records hold key bytes.
+"""
+
+import errno
+import hashlib
+import itertools
+import os
+import ssl
+import struct
+import sys
+import time
+from enum import IntEnum
+from pathlib import Path
+
+from padsum import storage
+from padsum.clock import get_monotonic_time
+from padsum.transport.tls import get_peer_identity
+
+TAP_DIRECTORY_NAME = "taps"
+READ_ERROR_SUFFIX = ".read-errors"
+HEADER = struct.Struct("<dBII")  # time, kind, connection number, size of the data
+
+
+class Kind(IntEnum):
+    CONNECTED = 0  # The peer's role.
+    RECEIVED = 1
+    SENT = 2
+    MODEL_STORED = 3  # The SHA-256 of the model.
+    CONTENT_SYNCED = 4  # The SHA-256 of a file.
+    NAMES_SYNCED = 5  # The digests that name the files of a directory.
+
+
+class Tap:
+    def __init__(self, directory):
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._descriptor = os.open(
+            directory / f"{time.monotonic_ns():020d}.tap", os.O_WRONLY | os.O_CREAT | os.O_APPEND
+        )
+
+    def record(self, kind, data, connection_number=0):
+        os.writev(self._descriptor, [HEADER.pack(get_monotonic_time(), kind, connection_number, len(data)), data])
+
+
+def read_tap(path):
+    """Yield (time, kind, connection number, data). SIGKILL may have cut the last record short."""
+    with path.open("rb") as file:
+        while len(header := file.read(HEADER.size)) == HEADER.size:
+            recorded_at, kind, connection_number, size_bytes = HEADER.unpack(header)
+            if len(data := file.read(size_bytes)) == size_bytes:
+                yield recorded_at, kind, connection_number, data
+
+
+def tap_connections(tap):
+    read, write, connection_numbers = ssl.SSLObject.read, ssl.SSLObject.write, itertools.count(1)
+
+    def record_data(session, kind, data):
+        if not hasattr(session, "tap_number"):
+            session.tap_number = next(connection_numbers)
+            tap.record(Kind.CONNECTED, get_peer_identity(session.getpeercert()).role.encode(), session.tap_number)
+        if len(data):
+            tap.record(kind, data, session.tap_number)
+
+    def read_tapped(session, size_bytes=1024, buffer=None):
+        result = read(session, size_bytes, buffer)
+        record_data(session, Kind.RECEIVED, result if buffer is None else memoryview(buffer)[:result])
+        return result
+
+    def write_tapped(session, data):
+        size_bytes = write(session, data)
+        record_data(session, Kind.SENT, memoryview(data)[:size_bytes])
+        return size_bytes
+
+    ssl.SSLObject.read, ssl.SSLObject.write = read_tapped, write_tapped
+
+
+def tap_model_files(tap):
+    def handle_event(event, arguments):
+        if event == "os.rename" and os.fspath(arguments[1]).endswith(".model"):
+            tap.record(Kind.MODEL_STORED, hashlib.sha256(_read_past_faults(arguments[0])[32:]).digest())
+
+    sys.addaudithook(handle_event)
+
+
+def tap_blob_syncs(tap):
+    fsync, write_files = os.fsync, storage.write_verifiable_files
+
+    def sync_descriptor(descriptor):
+        path, record = Path(os.readlink(alias := f"/proc/self/fd/{descriptor}")), None
+        if os.path.isdir(alias):
+            if path.parent.name == "blobs":
+                names = (name for name in os.listdir(alias) if not name.startswith("."))
+                record = Kind.NAMES_SYNCED, b"".join(map(bytes.fromhex, names))
+        elif {"blobs", "staged"} & set(path.parts[-3:-1]):
+            record = Kind.CONTENT_SYNCED, hashlib.sha256(Path(alias).read_bytes()).digest()
+        fsync(descriptor)
+        if record:
+            tap.record(*record)
+
+    def write_files_with_syncfs(files):
+        write_files(files)
+        for path, data in files.items():
+            if path.parent.parent.name == "blobs":
+                tap.record(Kind.CONTENT_SYNCED, hashlib.sha256(data).digest())
+                tap.record(Kind.NAMES_SYNCED, bytes.fromhex(path.name))
+
+    os.fsync, storage.write_verifiable_files = sync_descriptor, write_files_with_syncfs
+
+
+def inject_read_errors(data_directory, flag_path):
+    """While `flag_path` exists, opening a file of `data_directory` for reading raises EIO. etcd is not affected."""
+
+    def handle_event(event, arguments):
+        if event == "open" and not arguments[2] & (os.O_ACCMODE | os.O_DIRECTORY | os.O_PATH):
+            path = str(arguments[0])
+            if path.startswith(f"{data_directory}/") and os.path.exists(flag_path) and os.path.isfile(path):
+                raise OSError(errno.EIO, os.strerror(errno.EIO), path)
+
+    sys.addaudithook(handle_event)
+
+
+def _read_past_faults(path):
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        return Path(f"/proc/self/fd/{descriptor}").read_bytes()
+    finally:
+        os.close(descriptor)
+
+
+def main():
+    bundle_directory = Path(sys.argv[2])
+    tap_directory = bundle_directory.parent.parent / TAP_DIRECTORY_NAME / bundle_directory.name
+    tap = Tap(tap_directory)
+    if bundle_directory.name.startswith("hospital"):
+        tap_connections(tap)
+        tap_model_files(tap)
+    elif bundle_directory.name.startswith("coordinator"):
+        tap_blob_syncs(tap)
+    inject_read_errors(bundle_directory / "data", tap_directory.with_suffix(READ_ERROR_SUFFIX))
+    from padsum.bench import entry  # Its imports bind the functions that are replaced above.
+
+    entry.main()
+
+
+if __name__ == "__main__":
+    main()

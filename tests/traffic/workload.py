@@ -1,0 +1,80 @@
+"""The federation, the jobs and the timed faults of a seed."""
+
+import random
+
+from padsum.bench.scenario import Scenario
+from padsum.config.toml import convert_table, merge_tables
+
+MEAN_FAULT_GAP_S = 7.0
+# Old and empty disks at coordinators are among the `disruptions`, which keep them to a minority.
+TIMED_FAULTS = (
+    *({"action": action, "target": "hospital", "count": 2} for action in ("kill", "pause", "partition", "wipe_disk")),
+    {"action": "restore_old_disk", "target": "hospital", "count": 2, "age_s": 8},
+    {"action": "disk_full", "target": "hospital"},
+    {"action": "link_rate", "target": "link", "count": 12, "factor": 0},
+    {"action": "corrupt_key", "target": "link", "count": 2},
+    {"action": "partition", "target": "hospital", "count": 3, "peer": "leader"},
+    *({"action": action, "target": "leader"} for action in ("kill", "pause", "partition", "disk_full")),
+    *({"action": action, "target": "follower"} for action in ("kill", "pause", "partition")),
+    {"action": "slow_disk", "target": "coordinator", "count": 2, "fsync_s": 0.1},
+    {"action": "clock_skew", "target": "coordinator", "offset_s": -300},
+    *({"action": action, "target": "key_server"} for action in ("kill", "pause")),
+)
+
+
+def draw_faults(generator, duration_s):
+    faults, at_s = [], 10.0
+    while (at_s := at_s + generator.expovariate(1 / MEAN_FAULT_GAP_S)) < duration_s:
+        fault = generator.choice(TIMED_FAULTS)
+        # The longest outages of a hospital outlast its key.
+        durations_s = (0.5, 3, 8, 35) if fault["target"] == "hospital" and fault["action"] == "pause" else (0.5, 3, 8)
+        faults.append(fault | {"at_s": at_s, "duration_s": generator.choice(durations_s)})
+    return faults
+
+
+def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
+    """Four jobs share one device per site and a trunk. `fast` has a checkpoint every 25 s, and `slow` has none."""
+    generator = random.Random(seed)
+    threshold = 1 + (hospital_count >= 16)
+
+    def draw_cohort(outsider_count):
+        return sorted(generator.sample(range(hospital_count), hospital_count - outsider_count))
+
+    outsider_count, trunk_size = (hospital_count - threshold - 10) // 2, hospital_count // 4
+    table = {
+        "name": "traffic",
+        "seed": seed,
+        "duration_s": duration_s,
+        "federation": {
+            "hospitals": hospital_count,
+            "coordinators": generator.choice((3, 3, 5)),
+            "aggregators": generator.choice((0, 0, 1)),
+        },
+        "network": {"round_trip_ms": generator.choice((1, 10))},
+        "policy": {"collusion_threshold": threshold, "min_participants": 10 + threshold},
+        "rounds": {"timeout_s": 8},
+        "learning": {"lifetime_epsilon": 500},
+        "key": {
+            "rate_bytes_per_s": 4000,
+            "lifetime_s": 30,
+            "initial_age_s": 20,
+            "site_bytes_per_s": 3000 * hospital_count,
+            "trunk": [
+                {
+                    "side_a": list(range(trunk_size)),
+                    "side_b": list(range(trunk_size, hospital_count)),
+                    "bytes_per_s": 2500 * trunk_size * (hospital_count - trunk_size),
+                }
+            ],
+        },
+        "training": {"duration_s": 0.05, "duration_sigma": 0.5},
+        "jobs": [
+            {"name": "fast", "parameters": 500, "interval_s": 0.25, "hospital_ids": draw_cohort(outsider_count)},
+            {"name": "slow", "parameters": 60_000, "interval_s": 12, "hospital_ids": draw_cohort(outsider_count)},
+            {"name": "bulk", "parameters": 20_000, "interval_s": 0, "hospital_ids": draw_cohort(outsider_count // 2)},
+            {"name": "roster", "parameters": 3000, "interval_s": 2},
+        ],
+        "fault": draw_faults(generator, duration_s),
+        "dropout": [{"count": generator.choice((0, 0, 1)), "duration_s": 0.1}],
+    }
+    return convert_table(merge_tables(table, overrides or {}), Scenario, f"traffic seed={seed}")
