@@ -41,12 +41,12 @@ def build_job(data: PathLike | None = None, **settings: Any) -> JobSpec:
 def start_job(
     directory: PathLike,
     job: JobSpec,
-    initial_model: PathLike | None = None,
+    initial_model: PathLike | Weights | None = None,
     report_warning: jobs.WarningCallback = warnings.warn,
 ) -> GlobalModel:
     """Sign `job`, start or queue it, and return its first version. A plug-in runs here once, for its parameters."""
-    weights_path = None if initial_model is None else Path(initial_model)
-    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, report_warning)).model
+    weights = initial_model if isinstance(initial_model, Weights | None) else Path(initial_model)
+    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights, report_warning)).model
 
 
 def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:

@@ -5,14 +5,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.arguments import OperatorArgument, YesOption
+from padsum.cli.arguments import OperatorArgument, PrevalenceOption, YesOption
 from padsum.cli.operator import JobOption, ResultsArgument
 
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
 
-app = typer.Typer(help="Start, change, pause, resume, stop, await or list training jobs. Several can run at once.")
+app = typer.Typer(help="Start, change, pause, resume, stop, await or list jobs. Several can run at once.")
 
 JobFileArgument = Annotated[
     Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
@@ -20,6 +20,11 @@ JobFileArgument = Annotated[
 AssignmentsOption = Annotated[
     list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A job key, such as rounds=300. Repeatable.")
 ]
+DryRunOption = Annotated[
+    bool, typer.Option("--dry-run", help="Only check the cohort, its privacy budgets and the key links.")
+]
+TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="In seconds.")]
+DetachOption = Annotated[bool, typer.Option("--no-wait", help="Only start the job. `padsum report` has its result.")]
 
 
 @app.command("start")
@@ -36,12 +41,9 @@ def start_job(
     has_same_settings: Annotated[
         bool, typer.Option("--same-settings", help="Take the job keys of --initial-model in place of the defaults.")
     ] = False,
-    is_dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="Only check the cohort, its privacy budgets and the key links.")
-    ] = False,
+    is_dry_run: DryRunOption = False,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
-    from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
     from padsum.operations.continuation import read_job_settings
 
@@ -49,6 +51,39 @@ def start_job(
         raise typer.BadParameter("--same-settings needs --initial-model")
     base_job = read_job_settings(weights_path) if has_same_settings and weights_path else None
     job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
+    _submit_job(directory, job, weights_path, is_dry_run)
+
+
+@app.command("evaluate")
+def evaluate_model(
+    directory: OperatorArgument,
+    weights_path: Annotated[Path, typer.Argument(metavar="MODEL", help="A safetensors file from `padsum export`.")],
+    assignments: AssignmentsOption = None,
+    trainer: Annotated[str | None, typer.Option(help="The import path of the model's plug-in.")] = None,
+    prevalence: PrevalenceOption = None,
+    timeout_s: TimeoutOption = float("inf"),
+    is_detached: DetachOption = False,
+    is_dry_run: DryRunOption = False,
+) -> None:
+    """Measure exactly this model, with its own thresholds, on the hospitals' test splits. Nothing is trained."""
+    from padsum.config.toml import parse_overrides
+    from padsum.learning.assumptions import resolve_prevalences
+    from padsum.learning.weights import load_weights
+    from padsum.operations.study_jobs import build_evaluation_job
+
+    settings = parse_overrides(assignments or ()) | ({} if trainer is None else {"trainer": trainer})
+    job = build_evaluation_job(load_weights(weights_path), settings)
+    prevalences = resolve_prevalences(prevalence, job.labels)
+    job_id = _submit_job(directory, job, weights_path, is_dry_run)
+    if not (is_detached or is_dry_run):
+        _print_results(directory, job_id, timeout_s, prevalences)
+
+
+def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_dry_run: bool) -> str:
+    """Return the job's ID."""
+    from padsum.api.calls import call_coordinators
+    from padsum.operations import jobs
+
     model, number, is_queued, notes = call_coordinators(
         directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run)
     )
@@ -58,6 +93,15 @@ def start_job(
     else:
         typer.echo(f"{'Queued' if is_queued else 'Started'} {description} Select it with --job {number}.")
     typer.echo("\n".join([_describe_privacy(model.progress), *notes]))
+    return model.job_id
+
+
+def _print_results(directory: Path, job_id: str, timeout_s: float, prevalences: dict[str, float]) -> None:
+    from padsum.api.study import wait_for_report
+    from padsum.learning.report.text import format_results
+
+    typer.echo("Waiting for the result. The job goes on after an interrupt, and `padsum report` shows it.", err=True)
+    typer.echo(format_results(wait_for_report(directory, job_id, timeout_s, prevalences)))
 
 
 @app.command("update")
@@ -128,7 +172,7 @@ def stop_job(directory: OperatorArgument, yes: YesOption = False, job_reference:
 @app.command("wait")
 def wait_for_job(
     directory: OperatorArgument,
-    timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="In seconds.")] = float("inf"),
+    timeout_s: TimeoutOption = float("inf"),
     job_reference: JobOption = None,
 ) -> None:
     """Wait until the job has finished. Fail if it is stopped, or at the timeout."""

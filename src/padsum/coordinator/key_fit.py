@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from padsum.errors import ConfigError
 from padsum.keys.job_sizes import COORDINATE_FRACTIONS, compute_usable_lifetime, create_sizer
-from padsum.learning.encoding import get_block_length
-from padsum.learning.job import JobSpec
+from padsum.learning.encoding import STATISTIC_LENGTH, get_block_length
+from padsum.learning.job import JobSpec, create_vector_job
 from padsum.masking.policy import Policy
 from padsum.protocol.leader.machine import Leader
 from padsum.scheduling.admission import JobDemand, build_empty_network, compute_paced_load, estimate_demand
@@ -33,6 +33,12 @@ class KeyCapacity:
         """Raise ConfigError if no round of `job` can ever fit. Return a warning if paced jobs would be late."""
         if len({*self.hospital_ids} & {*(job.cohort_ids or self.hospital_ids)}) < self.policy.min_participants:
             return None  # The hospitals keep its rounds from opening, and the key does not.
+        if job.kind != "training":
+            # Its rounds are statistics, whatever the size of its model.
+            job = replace(create_vector_job(STATISTIC_LENGTH), hospital_ids=job.hospital_ids, privacy=job.privacy)
+            if self._estimate_demand(job, interval_s, is_first_round=True) is None:
+                raise ConfigError(f"the key links can never hold a statistic of {STATISTIC_LENGTH:,} values")
+            return None
         if self._estimate_demand(job, interval_s, is_first_round=True) is None:
             raise ConfigError(
                 f"the key links can never hold a round of {get_block_length(job):,} values, because their key expires "

@@ -19,11 +19,13 @@ ROW_LENGTH: Final = 2
 _HEIGHT: Final = math.sqrt(3) / 2
 _NORMAL_QUANTILE: Final = 1.96
 _BUDGET_SHARES: Final[dict[Split, float]] = {"train": 1 / 2, "validation": 1 / 6, "test": 1 / 3}
+TEST_WEIGHT: Final = math.sqrt(_BUDGET_SHARES["test"])
 
 
 def get_split_weight(job: JobSpec, split: Split) -> float:
     """Return the factor on an upload that keeps the cost of all splits together within the highest charged one."""
-    return math.sqrt(_BUDGET_SHARES[split]) if job.bounds_hospital_statistics else 1.0
+    has_several_splits = job.bounds_hospital_statistics and job.kind == "training"
+    return math.sqrt(_BUDGET_SHARES[split]) if has_several_splits else 1.0
 
 
 def build_auc_values(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> NDArray[np.float64]:
@@ -34,7 +36,7 @@ def build_auc_values(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> 
 
 
 def estimate_aucs(
-    values: NDArray[np.floating], deviation: float, participant_count: int
+    values: NDArray[np.floating], deviation: float, participant_count: int, weight: float = TEST_WEIGHT
 ) -> list[tuple[float, float, float] | None]:
     """Return each label's mean of the hospitals' AUCs, with Fieller's 95% interval for the noise.
 
@@ -42,7 +44,7 @@ def estimate_aucs(
     """
     rows = values.reshape(-1, ROW_LENGTH).tolist()
     # A height beyond this is noise, and would give a narrow interval around a wrong value.
-    max_height = participant_count * _HEIGHT * math.sqrt(_BUDGET_SHARES["test"] / len(rows))
+    max_height = participant_count * _HEIGHT * weight / math.sqrt(len(rows))
     min_height = deviation * max(MIN_WEIGHT_DEVIATIONS, _HEIGHT / 2 / MAX_STANDARD_ERROR)
     return [
         _estimate_auc(height, offset, deviation) if min(height, max_height) > min_height else None

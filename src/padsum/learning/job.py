@@ -1,4 +1,4 @@
-"""The specification of a training job, which the round log commits as part of the model."""
+"""The specification of a job, which the round log commits as part of the model."""
 
 import math
 import re
@@ -10,6 +10,7 @@ import msgspec
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
 from padsum.datasets.policy import VIEW_NAMES, LabelPolicy, Selection
 from padsum.errors import ConfigError, check_range
+from padsum.learning.calibration import Calibration, LabelCalibration
 from padsum.protocol.log import MAX_INTERVAL_S, MAX_WEIGHT
 
 BUILTIN_TRAINER: Final = "builtin"
@@ -22,6 +23,8 @@ MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
 MAX_TRAINING_S: Final = 86_400.0
+DEFAULT_EPSILON: Final = 8.0
+DEFAULT_STUDY_EPSILON: Final = 3.5  # Of a job that does not train. It costs a quarter as much as DEFAULT_EPSILON.
 _MAX_HOSPITAL_ID: Final = 65_535
 _DATASET_NAME_PATTERN: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 _DEFAULT_TRAINING_S: Final = 10.0
@@ -29,6 +32,7 @@ _DEFAULT_CLIP_NORM: Final = 0.5
 
 HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
+JobKind = Literal["training", "evaluation"]
 
 
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,7 +41,7 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # False gains up to 0.09 of AUC with the built-in head, and lets any member estimate a hospital's update from the
     # sums. Use it only for public data (journal/decisions/leakage-defence.md).
     enabled: bool = True
-    epsilon: float = 8.0
+    epsilon: float = DEFAULT_EPSILON
     delta: float = 1e-5
     # "vector" gives a whole hospital the patient's epsilon, and costs much AUC with several labels: choose it if that
     # proof is required. "off" gains 0.04 of AUC and reveals each hospital's prevalences; choose it where those are
@@ -145,6 +149,12 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     label_map: dict[str, tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     hospital_ids: tuple[int, ...] | None = None  # The cohort. None is the whole roster, as it changes.
     dataset: str = DEFAULT_DATASET_NAME
+    kind: JobKind = "training"
+    # An evaluation job's model has this calibration, by label. Its parameters are signed as the initial ones.
+    calibration: tuple[tuple[str, LabelCalibration], ...] = ()
+    # Gives an evaluation nine times the patients. Off because it overstates a model that has trained on them; turn it
+    # on for hospitals that the model has never seen (journal/decisions/evaluation-jobs.md).
+    include_train: bool = False
     # The log holds these two. `remove_schedule` unsets them in every signed statement and model.
     interval_s: float | msgspec.UnsetType = msgspec.UNSET
     weight: float | msgspec.UnsetType = msgspec.UNSET
@@ -179,6 +189,20 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             self._check_data_fields()
         elif self.clips_patients:
             raise ConfigError(f"job.trainer={self.trainer!r} needs features, but job.backbone={NO_BACKBONE!r}")
+        self._check_kind_fields()
+
+    def _check_kind_fields(self) -> None:
+        for name in ("calibration", "include_train"):
+            if getattr(self, name) and self.kind != "evaluation":
+                raise ConfigError(f"job.{name} applies to `padsum job evaluate`, not to job.kind={self.kind!r}")
+        if unknown_labels := sorted(dict(self.calibration).keys() - set(self.labels)):
+            raise ConfigError(f"job.calibration has the labels {unknown_labels}, which job.labels lacks")
+        if self.kind == "training":
+            return
+        if not self.has_data:
+            raise ConfigError(f"job.kind={self.kind!r} reads a data set, but job.backbone={NO_BACKBONE!r}")
+        if self.rounds != self.fixed_round_count:
+            raise ConfigError(f"job.rounds={self.rounds}, but this {self.kind} job has rounds={self.fixed_round_count}")
 
     def _check_data_fields(self) -> None:
         check_range("job.feature_count", self.feature_count, 1, MAX_FEATURE_COUNT)
@@ -198,6 +222,16 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
         is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
+
+    @property
+    def fixed_round_count(self) -> int:
+        """The `rounds` of a job that does not train. A calibration round places the points of a test's curves."""
+        return 1 if self.bounds_hospital_statistics else 2
+
+    @property
+    def given_calibration(self) -> Calibration:
+        """That of an evaluation job's model, per label. It is empty for any other job."""
+        return tuple(map(dict(self.calibration).get, self.labels)) if self.kind == "evaluation" else ()
 
     @property
     def cohort_ids(self) -> frozenset[int] | None:
@@ -339,11 +373,12 @@ def describe_unused_settings(job: JobSpec) -> str:
     names = [
         name for name in ("optimizer", "learning_rate", "clip_norm") if getattr(job, name) != getattr(JobSpec(), name)
     ]
-    if not names or not job.balances_classes:
+    if not names or (job.kind == "training" and not job.balances_classes):
         return ""
+    reason = f"with privacy.hospital_level={job.hospital_level!r}, the built-in head"
     return (
-        f"The job ignores {', '.join(f'{name}={getattr(job, name)!r}' for name in names)}: with "
-        f"privacy.hospital_level={job.hospital_level!r}, the built-in head takes no gradient steps."
+        f"The job ignores {', '.join(f'{name}={getattr(job, name)!r}' for name in names)}: "
+        f"{reason if job.kind == 'training' else 'it'} takes no gradient steps."
     )
 
 

@@ -34,6 +34,7 @@ from padsum.learning.privacy.hospital_bound import (
 )
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.pair_contrast import sum_pair_contrasts
+from padsum.learning.progress import FINAL_KINDS
 from padsum.learning.trainer import (
     ClipSettings,
     Examples,
@@ -90,6 +91,8 @@ def compute_result(
     """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
+        if model.progress.kind in FINAL_KINDS:
+            return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
         if model.progress.kind == "training" and not model.job.clips_patients:
             return LocalResult(_compute_clipped_update(model, examples, cast(Trainer, trainer)))
         values = _sum_patients(model, examples, trainer, hospital_count) if len(examples) else _create_zeros(model)
@@ -151,10 +154,9 @@ def _sum_patients(
     elif kind == "training":
         return _compute_head_values(model, examples, weights, patient_count, hospital_count)
     elif job.bounds_hospital_statistics:
-        return _compute_bounded_statistic(model, examples, trainer)
+        return _compute_bounded_vote(model, examples, trainer)
     else:
-        compute_statistic = _evaluate_parameters if kind == "evaluation" else _compute_final_values
-        return compute_statistic(model, examples, trainer, weights, get_max_label_weight(job, kind, hospital_count))
+        return _evaluate_parameters(model, examples, trainer, weights, get_max_label_weight(job, kind, hospital_count))
     if not np.isfinite(groups).all():
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
@@ -217,18 +219,30 @@ def _evaluate_parameters(
 
 
 def _compute_final_values(
-    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, max_weight: float
-) -> NDArray[np.float64]:
-    progress, final = model.progress, model.progress.final_evaluation
+    model: GlobalModel, dataset: Dataset | None, trainer: Plugin | None, hospital_count: int
+) -> NDArray[np.floating]:
+    job, progress, final = model.job, model.progress, model.progress.final_evaluation
+    if not (parts := _select_read_splits(model, dataset)):
+        return _create_zeros(model)
+    scores = np.concatenate([predict_scores(job, _get_final_parameters(model), part, trainer) for part in parts])
+    labels = np.concatenate([part.labels for part in parts])
+    if job.bounds_hospital_statistics:
+        return bounded_statistics.build_auc_values(scores, labels)
     if progress.kind == "test" and final is not None:
         from padsum.learning.final.fitting import choose_test_thresholds  # SciPy would slow every hospital's start.
 
-        thresholds = choose_test_thresholds(final.validation)
+        thresholds = choose_test_thresholds(final.validation, job.given_calibration)
     else:
-        thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(model.job.labels), 1))
-    parameters = _get_final_parameters(model)
-    scores = predict_scores(model.job, parameters, examples, trainer)
-    return build_final_values(scores, examples.labels, weights, max_weight, thresholds)
+        thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(job.labels), 1))
+    weights = np.concatenate([compute_row_weights(part)[0] for part in parts])
+    max_weight = get_max_label_weight(job, progress.kind, hospital_count)
+    return build_final_values(scores, labels, weights, max_weight, thresholds)
+
+
+def _select_read_splits(model: GlobalModel, dataset: Dataset | None) -> list[Examples]:
+    """Return those that have rows. No patient is in two."""
+    splits = [] if dataset is None else [dataset.splits[name] for name in model.progress.read_splits]
+    return [examples for examples in splits if len(examples)]
 
 
 def _get_final_parameters(model: GlobalModel) -> FloatArray:
@@ -240,12 +254,10 @@ def _get_final_parameters(model: GlobalModel) -> FloatArray:
     return model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
 
 
-def _compute_bounded_statistic(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.float64]:
+def _compute_bounded_vote(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.float64]:
     def predict(parameters: FloatArray) -> NDArray[np.float64]:
         return predict_scores(model.job, parameters, examples, trainer)
 
-    if model.progress.kind != "evaluation":
-        return bounded_statistics.build_auc_values(predict(_get_final_parameters(model)), examples.labels)
     if model.best_parameters is None:
         return np.zeros(1)
     vote = compute_vote(predict(model.parameters), predict(model.best_parameters), examples.labels)

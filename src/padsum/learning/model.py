@@ -47,6 +47,7 @@ FIXED_FIELDS: Final = (
     "tensor_roles",
     "hospital_ids",
     "dataset",
+    "kind",
 )
 REPLAY_ONLY_MESSAGE: Final = (
     "an earlier release has started this job; export it, and continue with `padsum job start --initial-model`"
@@ -259,6 +260,10 @@ class GlobalModel:
         lengths = {name: len(array) for name, array in self._arrays.items()}
         if lengths != (expected_lengths := self._get_expected_lengths()):
             raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")
+        if job.kind == "evaluation" and (
+            compute_parameter_digest(self.parameters) != _get_statement(self.progress).parameter_digest
+        ):
+            raise ModelError("the model's parameters differ from those that its evaluation job was signed with")
         if not all(_is_bounded(array, is_squared=name == "second_moment") for name, array in self._arrays.items()):
             raise ModelError("the model has non-finite or out-of-range values")
 
@@ -407,7 +412,7 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
     if progress.is_finished and has_settings(progress, job):
         # A hospital that has missed the last model stores it only with a valid signature.
         return
-    for name in FIXED_FIELDS:
+    for name in FIXED_FIELDS if progress.job.kind == "training" else JobSpec.__struct_fields__:
         if not _is_equal(getattr(job, name), getattr(progress.job, name)):
             raise ConfigError(
                 f"job.{name}={getattr(job, name)!r} differs from {getattr(progress.job, name)!r}; start a new job"
@@ -431,6 +436,8 @@ def _get_statement(progress: JobProgress) -> JobStatement:
 
 
 def _create_default_parameters(job: JobSpec) -> FloatArray:
+    if job.kind == "evaluation":
+        raise ConfigError(f"job.kind={job.kind!r} needs a model; start it with `padsum job evaluate DIR MODEL`")
     if job.has_builtin_head:
         return head.BuiltinHead(job).get_initial_parameters()
     if job.has_plugin:

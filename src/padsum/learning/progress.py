@@ -130,7 +130,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def evaluation_interval(self) -> int:
         """The number of rounds from one evaluation to the next, or 0 for a job without evaluation."""
         job = self.job
-        if not job.has_data or job.rounds < 3:
+        if not job.has_data or job.rounds < 3 or job.kind != "training":
             return 0
         if job.evaluation_interval is not None:
             return job.evaluation_interval
@@ -178,6 +178,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def kind(self) -> RoundKind:
         """The kind of the next round. Evaluations are counted back from the one that precedes the final rounds."""
+        if self.job.kind == "evaluation":
+            return "calibration" if self.remaining_round_count > 1 else "test"
         if self._needs_centering():
             return "centering"
         interval, remaining_count = self.evaluation_interval, self.remaining_round_count
@@ -204,6 +206,11 @@ class JobProgress(msgspec.Struct, frozen=True):
         return _SPLITS_BY_KIND.get(self.kind, "train")
 
     @property
+    def read_splits(self) -> tuple[Split, ...]:
+        """The splits whose patients the next round reads, and who all bear the cost that is charged to `split`."""
+        return ("train", "test") if self.kind == "test" and self.job.include_train else (self.split,)
+
+    @property
     def max_round_cost(self) -> float:
         """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
         if self.kind == "centering":
@@ -228,7 +235,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def statistic_key(self) -> str:
         """The key of the feature statistic that the job computes or reuses, or "" if it can use none."""
-        if not self.job.has_center or self.signed_job is None or self.is_replay_only:
+        if not self.job.has_center or self.job.kind != "training" or self.signed_job is None or self.is_replay_only:
             return ""
         return get_statistic_key(self.job, self.signed_job.decode_statement().parameter_digest)
 
@@ -329,6 +336,8 @@ class JobProgress(msgspec.Struct, frozen=True):
 
     def _count_releases(self, round_count: int) -> dict[Split, int]:
         """Return the number of shares of each split's budget that the job's last `round_count` rounds spend."""
+        if self.job.kind != "training":
+            return {"train": 0, "validation": _CALIBRATION_RELEASE_COUNT, "test": 1}
         interval, earlier_count = self.evaluation_interval, max(round_count - self.final_round_count, 0)
         evaluation_count = math.ceil(earlier_count / interval) if interval else 0
         if interval and (self.is_warm_start if round_count == self.job.rounds else self._needs_initial_evaluation):

@@ -131,7 +131,10 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
     data = values.astype("<f4").tobytes()
     final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation)
-    final_sum = replace(final_sum, is_auc_only=base.job.bounds_hospital_statistics)
+    if base.job.bounds_hospital_statistics:
+        final_sum = replace(final_sum, is_auc_only=True, weight=bounded_statistics.get_split_weight(base.job, "test"))
+    if base.kind == "test" and base.job.rounds == 1:
+        return FinalEvaluation(0, 0, final_sum, final_sum)
     if base.kind == "test" and base.final_evaluation is not None:
         return replace(base.final_evaluation, test=final_sum)
     if best := base.earlier_best_evaluation:

@@ -39,6 +39,8 @@ _MODULE_STEP_LENGTH: Final = 1.0
 
 def get_state_lengths(job: JobSpec) -> dict[str, int]:
     """Return the lengths of the arrays that a model of `job` keeps for its training steps, by name."""
+    if job.kind != "training":
+        return {}
     length = encoding.get_trained_count(job)
     lengths = {"control": length} if job.control_variates else {}
     if job.has_builtin_head:
@@ -51,7 +53,7 @@ def get_state_lengths(job: JobSpec) -> dict[str, int]:
 def create_state(progress: JobProgress, parameters: FloatArray) -> _Arrays:
     job = progress.job
     state = {name: np.zeros(length, np.float32) for name, length in get_state_lengths(job).items()}
-    if job.balances_classes and progress.is_warm_start:
+    if _INITIAL_NAME in state and progress.is_warm_start:
         state[_INITIAL_NAME] = _limit_magnitude(BuiltinHead(job).compute_linear_weights(parameters)[:, :-1].ravel())
     return state
 

@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from padsum.errors import PadsumError
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
-from padsum.learning.calibration import Calibration
+from padsum.learning.calibration import Calibration, LabelCalibration
 from padsum.learning.export.tensors import get_named_tensors, rectify_variances
 from padsum.learning.head import get_parameter_count
 from padsum.learning.job import JobSpec
@@ -31,6 +31,10 @@ class Weights:
     round_count: int = 0
     calibration: Calibration = ()
 
+    @property
+    def calibration_by_label(self) -> tuple[tuple[str, LabelCalibration], ...]:
+        return tuple((label, item) for label, item in zip(self.job.labels, self.calibration, strict=False) if item)
+
     def assume_prevalence(self, prevalence: Prevalence) -> "Weights":
         """Return this model with its probabilities at `prevalence`, for the calibrated labels that it covers."""
         prevalences = resolve_prevalences(prevalence, self.job.labels)
@@ -43,6 +47,8 @@ class Weights:
 
 def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     """Return the latest parameters, or with `best` those of the best evaluation, with their calibration if any."""
+    if model.job.kind == "evaluation":
+        return Weights(model.job, model.parameters, 0, model.job.given_calibration if model.job.calibration else ())
     progress, final = model.progress, model.progress.final_evaluation
     parameters, round_count = model.parameters, model.round_count
     is_calibrated = final is not None and final.training_count == progress.training_count

@@ -18,8 +18,8 @@ from padsum.operations.results import ResultSource
 # Each compared job that has ended costs a read of its last model.
 DEFAULT_COMPARED_COUNT = 32
 MAX_VALUE_LENGTH = 40
-# The table has columns for the first ones, and a plug-in's layout is no setting.
-_UNCOMPARED_KEYS = {"name", "rounds", "tensors"}
+# The table has columns for the first ones, and a model's layout and calibration are no settings.
+_UNCOMPARED_KEYS = {"name", "rounds", "tensors", "calibration"}
 
 
 async def compare_jobs(source: ResultSource, ended_count: int = DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:

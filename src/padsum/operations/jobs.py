@@ -31,7 +31,7 @@ from padsum.learning.plugins.preparation import prepare_job, set_default_duratio
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
-from padsum.learning.weights import load_weights
+from padsum.learning.weights import Weights, load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.results import fetch_progress
 from padsum.protocol.errors import ProtocolError
@@ -53,7 +53,7 @@ class Submission(NamedTuple):
 async def start_job(
     client: OperatorClient,
     job: JobSpec,
-    weights_path: Path | None,
+    initial_model: Path | Weights | None,
     report_warning: WarningCallback,
     is_dry_run: bool = False,
 ) -> Submission:
@@ -67,11 +67,11 @@ async def start_job(
         report_warning(warning)
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
-    job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
+    job, parameters = await asyncio.to_thread(_load_initial_parameters, job, initial_model)
     schedule = JobSchedule(**get_schedule_keys(job))
     while True:
         number = 1 if is_dry_run else await client.reserve_job_number()
-        model = await asyncio.to_thread(create_model, job, parameters, signer, number, weights_path is not None)
+        model = await asyncio.to_thread(create_model, job, parameters, signer, number, initial_model is not None)
         # A new leader does not know its predecessor's reservations.
         with contextlib.suppress(JobNumberTakenError):
             started = await client.start_job(model.serialize(), schedule, is_dry_run)
@@ -84,7 +84,8 @@ async def start_job(
 
 def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warning: WarningCallback) -> JobSpec:
     training_budget = calibrate_budget(job.privacy) * get_split_weight(job, "train") ** 2
-    if not can_detect_failures(job, training_budget, cohort_size := len(job.hospital_ids or status.hospitals)):
+    cohort_size = len(job.hospital_ids or status.hospitals)
+    if job.kind == "training" and not can_detect_failures(job, training_budget, cohort_size):
         report_warning(
             f"With epsilon={job.privacy.epsilon:g} and {cohort_size} hospitals, the noise can hide that the "
             "plug-in fails everywhere. Have a site check its own `padsum status` after the first round."
@@ -192,9 +193,10 @@ def _select_job_table(table: Table, ignored_keys: set[str]) -> Table:
     return job_table
 
 
-def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[JobSpec, FloatArray | None]:
+def _load_initial_parameters(job: JobSpec, initial_model: Path | Weights | None) -> tuple[JobSpec, FloatArray | None]:
     """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
-    weights, parameters = None if weights_path is None else load_weights(weights_path), None
+    weights = load_weights(initial_model) if isinstance(initial_model, Path) else initial_model
+    source, parameters = initial_model if isinstance(initial_model, Path) else "the given model", None
     job = replace(job, tensors=() if weights is None or job.has_flower_client else weights.job.tensors)
     if weights is not None and job.has_flower_client and job.tensor_roles == TensorRoles():
         job = replace(job, tensor_roles=weights.job.tensor_roles)
@@ -205,14 +207,14 @@ def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[J
         return job, parameters
     for name in ("backbone", "feature_count", "labels", "trainer"):
         if getattr(weights.job, name) != getattr(job, name):
-            raise ConfigError(
-                f"job.{name}={getattr(job, name)!r}, but {weights_path} has {getattr(weights.job, name)!r}"
-            )
+            raise ConfigError(f"job.{name}={getattr(job, name)!r}, but {source} has {getattr(weights.job, name)!r}")
     has_other_size = parameters is not None and parameters.shape != weights.parameters.shape
     # Releases up to 0.3.0 guessed is_variance.
     stored_tensors, tensors = (
         tuple(replace(layout, is_variance=False) for layout in item.tensors) for item in (weights.job, job)
     )
     if has_other_size or stored_tensors not in ((), tensors, remove_fingerprint(tensors)):
-        raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {weights_path}")
+        raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {source}")
+    if job.kind == "evaluation" and job.calibration != weights.calibration_by_label:
+        raise ConfigError(f"job.calibration differs from that of {source}")
     return job, weights.parameters

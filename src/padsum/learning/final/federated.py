@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
+from padsum.learning.calibration import OPERATING_POINT_NAMES, Calibration, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.final import fitting, unbalanced
 from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, merge_thresholds
@@ -33,18 +33,24 @@ _AUPRC_MARGIN: Final = 1.15
 _AUC_GRID: Final = np.linspace(0, 1, 10_001)
 
 
-def compute_federated_metrics(final: FinalEvaluation, prevalences: Sequence[float]) -> list[LabelMetrics | None]:
-    """Return None for a label whose AUC is mostly noise. `final` must have a test sum."""
+def compute_federated_metrics(
+    final: FinalEvaluation, prevalences: Sequence[float], given_calibration: Calibration = ()
+) -> list[LabelMetrics | None]:
+    """Return None for a label whose AUC is mostly noise. `final` must have a test sum.
+
+    Without `given_calibration`, the model has the one that is fitted to the validation sum.
+    """
     if final.test is None:
         raise ValueError("final.test is None")
     if final.test.is_auc_only:
         aucs = zip(final.test.estimate_aucs(), prevalences, strict=True)
         return [_build_auc_metrics(Estimate(*auc), prevalence) if auc else None for auc, prevalence in aucs]
     if final.test.is_balanced:
-        thresholds = list(fitting.choose_test_thresholds(final.validation))
+        thresholds = list(fitting.choose_test_thresholds(final.validation, given_calibration))
     else:
         thresholds = [item for item, _ in unbalanced.choose_test_thresholds(final.validation)]
-    items = zip(fitting.decode_curves(final.test), thresholds, fitting.fit_calibration(final), prevalences, strict=True)
+    calibrations = given_calibration or fitting.fit_calibration(final)
+    items = zip(fitting.decode_curves(final.test), thresholds, calibrations, prevalences, strict=True)
     return [
         _analyze_curves(curves, edges, calibration, prevalence) if curves else None
         for curves, edges, calibration, prevalence in items

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from scipy import optimize, special  # type: ignore[import-untyped]
 
-from padsum.learning.calibration import NEUTRAL_PREVALENCE, LabelCalibration
+from padsum.learning.calibration import NEUTRAL_PREVALENCE, Calibration, LabelCalibration
 from padsum.learning.final import unbalanced
 from padsum.learning.final.curves import (
     OPERATING_REPEAT_COUNT,
@@ -36,6 +36,8 @@ _LOG_RATIO_PRIOR: Final = 0.25
 # Of the logarithm of a deviation below 1. Noisy curves can resemble a step, and a slope that is too steep costs most.
 _NARROW_PRIOR: Final = 0.5
 _MISFIT: Final = 0.01  # Of a share or an AUC, since real scores are not exactly normal.
+# Log likelihood ratios from -15 to 15, in place of the quantiles of a model whose scores are unknown.
+_DEFAULT_LOG_RATIOS: Final = 0.3 * np.sinh(np.linspace(-4.6, 4.6, len(QUANTILE_LEVELS)))
 
 
 @dataclass(frozen=True)
@@ -51,15 +53,14 @@ class _NormalClasses:
     def build_calibration(self) -> LabelCalibration:
         deviation = math.sqrt(np.square(self.deviations).mean())
         scale = float(np.clip(np.diff(self.means)[0] / deviation, *_SEPARATION_RANGE)) / deviation
-        balanced, at_target = self._compute_thresholds()
+        balanced, at_target = self.compute_thresholds()
         return LabelCalibration(scale, -scale * balanced, (balanced, min(at_target, balanced)), NEUTRAL_PREVALENCE)
 
-    def choose_test_thresholds(self) -> Values:
+    def compute_quantiles(self) -> Values:
         grid = np.linspace(min(self.means - 4 * self.deviations), max(self.means + 4 * self.deviations), 401)
-        quantiles = np.interp(QUANTILE_LEVELS, self.compute_shares(grid).mean(axis=0), grid)
-        return np.sort([*quantiles, *np.repeat(self._compute_thresholds(), OPERATING_REPEAT_COUNT)])
+        return np.asarray(np.interp(QUANTILE_LEVELS, self.compute_shares(grid).mean(axis=0), grid))
 
-    def _compute_thresholds(self) -> tuple[float, float]:
+    def compute_thresholds(self) -> tuple[float, float]:
         """Return the logit at which sensitivity and specificity are equal, and that of TARGET_SENSITIVITY."""
         balanced = float(self.means @ self.deviations[::-1] / self.deviations.sum())
         return balanced, float(self.means[1] + self.deviations[1] * special.ndtri(1 - TARGET_SENSITIVITY))
@@ -80,10 +81,23 @@ def fit_calibration(final: FinalEvaluation) -> tuple[LabelCalibration | None, ..
     return tuple(item and replace(item, thresholds=operating) for item, (_, operating) in pairs)
 
 
-def choose_test_thresholds(validation: FinalSum) -> Values:
-    """Return ascending logits per label: the operating thresholds, and quantiles of the validation scores."""
+def choose_test_thresholds(validation: FinalSum, given_calibration: Calibration = ()) -> Values:
+    """Return ascending logits per label: the operating thresholds, and quantiles of the validation scores.
+
+    The operating thresholds are those of `given_calibration`, or else fitted to `validation`.
+    """
     fits = _fit_labels(validation)
-    return np.array([CALIBRATION_THRESHOLDS if item is None else item.choose_test_thresholds() for item in fits])
+    return np.array(list(map(_choose_label_thresholds, fits, given_calibration or [None] * len(fits))))
+
+
+def _choose_label_thresholds(fit: _NormalClasses | None, given: LabelCalibration | None) -> Values:
+    if fit is not None:
+        quantiles, operating = fit.compute_quantiles(), given.thresholds if given else fit.compute_thresholds()
+    elif given is not None:
+        quantiles, operating = given.thresholds[0] + _DEFAULT_LOG_RATIOS / given.scale, given.thresholds
+    else:
+        return CALIBRATION_THRESHOLDS
+    return np.sort([*quantiles, *np.repeat(operating, OPERATING_REPEAT_COUNT)])
 
 
 @lru_cache(maxsize=2)

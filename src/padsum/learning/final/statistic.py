@@ -25,7 +25,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     """The summed vectors as little-endian float32, and the standard deviation of the noise in each value.
 
     A sum of model format 2 is not `is_balanced`, and has the rows of `unbalanced`.
-    With `is_auc_only`, it has those of `bounded_statistics`.
+    With `is_auc_only`, it has those of `bounded_statistics`, which each hospital has scaled by at most `weight`.
     """
 
     round_id: int
@@ -34,6 +34,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     deviation: float
     is_balanced: bool = True
     is_auc_only: bool = False
+    weight: float = bounded_statistics.TEST_WEIGHT
 
     @property
     def label_count(self) -> float:
@@ -44,7 +45,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     def estimate_aucs(self) -> list[tuple[float, float, float] | None]:
         """Return each label's AUC and the limits of its interval, for a sum with `is_auc_only`."""
         return bounded_statistics.estimate_aucs(
-            np.frombuffer(self.values, "<f4"), self.deviation, self.participant_count
+            np.frombuffer(self.values, "<f4"), self.deviation, self.participant_count, self.weight
         )
 
     def decode_rows(self, column_weights: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -58,6 +59,7 @@ class FinalEvaluation(msgspec.Struct, frozen=True):
     """The sums for the parameters after `round_count` rounds.
 
     `training_count` is their number of training rounds, or None if they are the job's best but not its latest.
+    An evaluation job of one round has its test sum as `validation` too; no calibration follows from such a sum.
     """
 
     round_count: int

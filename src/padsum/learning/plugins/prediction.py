@@ -53,12 +53,16 @@ def create_predictor(weights: Weights, plugin: Plugin | None) -> Predictor:
 
 
 def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrainer]:
+    return closing(IsolatedTrainer(check_trainer_path(job, trainer_path), create_context(job), LOCAL_TIMEOUT_S))
+
+
+def check_trainer_path(job: JobSpec, trainer_path: str | None) -> str:
     """`trainer_path` must come from the user: a model file never decides which code runs."""
     if trainer_path is None:
         raise ConfigError(
             f"the model was trained with the plug-in {job.trainer!r}; if you trust that code, name it with --trainer"
         )
-    return closing(IsolatedTrainer(trainer_path, create_context(job), LOCAL_TIMEOUT_S))
+    return trainer_path
 
 
 def check_dataset(job: JobSpec, dataset: Dataset) -> None:

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 
 from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.head import BuiltinHead
-from padsum.learning.job import JobSpec
+from padsum.learning.job import DEFAULT_EPSILON, JobSpec, PrivacySettings
+from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.privacy.class_contrast import MAX_CLASS_WEIGHT
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
@@ -39,6 +40,9 @@ _MULTI_LABEL_NORM: Final = 1.2
 # rarer class. The test round needs the highest for its intervals; the others share the validation split's budget.
 _MAX_BALANCED_WEIGHTS: Final = {"evaluation": 4.5, "calibration": 4.5, "test": 8.0}
 _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
+# An evaluation job's test round has the ratio of weight to noise of a default training job's, down to a quarter of its
+# budget. A cheaper job has a lower one, or many of them would reveal more (journal/decisions/evaluation-jobs.md).
+_MAX_EVALUATION_GAIN: Final = 2.0
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # A smaller roster needs all of its weight for a defined report. A larger one gives each hospital less, down to a share
@@ -112,6 +116,9 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         return 1.0
     if job.hospital_level == "off":
         return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
+    if kind == "test" and job.kind == "evaluation":
+        gain = min(max(_compute_noise_ratio(job, DEFAULT_EPSILON), 1), _MAX_EVALUATION_GAIN)
+        return _MAX_BALANCED_WEIGHTS[kind] * _get_label_factor(job) * gain
     if kind in _MAX_BALANCED_WEIGHTS:
         # A correct job repeats its evaluations with different lists, and correlated labels all show one case mix.
         return _MAX_BALANCED_WEIGHTS[kind] * math.pow(_get_label_factor(job), 0.5 if kind == "evaluation" else 1)
@@ -119,6 +126,11 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         column_norm = compute_contrast_norm(job, job.feature_count, _FIXED_CONTRAST_HOSPITAL_COUNT)
         return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
+
+
+def _compute_noise_ratio(job: JobSpec, epsilon: float) -> float:
+    """Return a private job's noise over that at `epsilon`. Rounding makes it independent of the math library."""
+    return round(math.sqrt(calibrate_budget(PrivacySettings(epsilon=epsilon)) / calibrate_budget(job.privacy)), 3)
 
 
 def compute_model_influence(hospital_count: int) -> float:

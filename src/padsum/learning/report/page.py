@@ -14,7 +14,7 @@ from padsum.learning.curve import build_curve, find_learning_problem, format_his
 from padsum.learning.final.federated import compute_federated_metrics
 from padsum.learning.final.metrics import Estimate, LabelMetrics
 from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel
+from padsum.learning.model import GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
 from padsum.learning.report.markup import add_element, add_table
@@ -55,6 +55,7 @@ class Report(msgspec.Struct, frozen=True):
     """The metrics are those of the parameters after `round_count` rounds, by label.
 
     `test_metrics` come from the federation's test round. `local_metrics` are exact, on one data set's test split.
+    `parameter_digest` is the SHA-256 of the float32 parameters that an evaluation job was given.
     """
 
     job: JobSpec
@@ -67,6 +68,7 @@ class Report(msgspec.Struct, frozen=True):
     feature_statistic: str = ""
     learning_problem: str | None = None
     origin: JobOrigin | None = None
+    parameter_digest: str = ""
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -75,8 +77,10 @@ def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -
     stated = resolve_prevalences(prevalence, labels)
     if final is None or final.test is None:
         return {}
+    stated = {label: item.get_prevalence() for label, item in progress.job.calibration} | stated
     prevalences = [stated.get(label, NEUTRAL_PREVALENCE) for label in labels]
-    return dict(zip(labels, compute_federated_metrics(final, prevalences), strict=True))
+    metrics = compute_federated_metrics(final, prevalences, progress.job.given_calibration)
+    return dict(zip(labels, metrics, strict=True))
 
 
 def build_job_report(
@@ -93,6 +97,7 @@ def build_job_report(
         feature_statistic=progress.describe_statistic(),
         learning_problem=find_learning_problem(progress),
         origin=origin,
+        parameter_digest=compute_parameter_digest(model.parameters).hex() if model.job.kind == "evaluation" else "",
     )
 
 
@@ -109,8 +114,7 @@ def render_page(report: Report) -> bytes:
         fields = report.origin.format_fields()
         add_table(body, list(fields), [list(fields.values())])
         add_element(add_element(body, "p"), "strong", report.origin.describe_status(progress.round_count, job.rounds))
-    text = f"This report describes the model after {report.round_count} of {job.rounds} rounds. Not for clinical use."
-    add_element(body, "p", text)
+    add_element(body, "p", f"{_describe_subject(report)} Not for clinical use.")
     if report.learning_problem:
         add_element(add_element(body, "p"), "strong", f"Warning: {report.learning_problem}.")
     if progress is not None:
@@ -124,7 +128,7 @@ def render_page(report: Report) -> bytes:
         )
         add_element(body, "p", text)
         _add_metrics(body, report.local_metrics, "Images")
-    if progress is not None:
+    if progress is not None and job.kind == "training":
         add_element(body, "h2", "Validation during training")
         if any(item.is_vote_only for item in progress.evaluations):
             add_element(body, "pre", format_history(progress), style="overflow-x:auto")
@@ -132,15 +136,23 @@ def render_page(report: Report) -> bytes:
             body.append(build_curve(progress))
         if report.feature_statistic:
             add_element(body, "p", f"Features: {report.feature_statistic}.")
+    if progress is not None:
         add_element(body, "h2", "Privacy")
         add_element(body, "p", _describe_privacy(progress))
         _add_participation(body, report)
     add_element(body, "h2", "Settings")
     settings = {key: value for key, value in msgspec.to_builtins(job).items() if value is not None and key != "tensors"}
     add_table(body, ["Key", "Value"], [(key, msgspec.json.encode(value).decode()) for key, value in settings.items()])
-    if progress is not None and not progress.is_replay_only and job.balances_classes:
+    if progress is not None and not progress.is_replay_only and job.balances_classes and job.kind == "training":
         add_element(body, "p", "This job takes no gradient steps, and ignores optimizer, learning_rate and clip_norm.")
     return b"<!doctype html>\n" + bytes(ElementTree.tostring(root, encoding="utf-8", method="html"))
+
+
+def _describe_subject(report: Report) -> str:
+    if report.job.kind == "training":
+        return f"This report describes the model after {report.round_count} of {report.job.rounds} rounds."
+    digest = f", whose parameters have the SHA-256 {report.parameter_digest}" * bool(report.parameter_digest)
+    return f"This report describes a given model{digest}. The job has changed none of them, nor any threshold."
 
 
 def _add_participation(body: Element, report: Report) -> None:
@@ -165,11 +177,14 @@ def _add_participation(body: Element, report: Report) -> None:
 
 
 def _add_federated_results(body: Element, progress: JobProgress, report: Report) -> None:
-    add_element(body, "h2", "Test split of the federation")
+    job = progress.job
+    add_element(body, "h2", f"{'Train and test splits' if job.include_train else 'Test split'} of the federation")
     if (final := progress.final_evaluation) is None or final.test is None:
-        text = f"No result: a test round ends a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more."
-        add_element(body, "p", text)
+        text = f"a test round ends a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more"
+        add_element(body, "p", f"No result: {text if job.kind == 'training' else 'the job has had no test round'}.")
         return
+    if job.include_train:
+        add_element(body, "p", "These figures overstate the model if it was trained at any of these hospitals.")
     missing = [name for item in report.statistic_rounds if item.kind == "test" for name in item.missing_hospitals]
     text = f"From one masked sum over {final.test.participant_count} hospitals"
     text += f", without {', '.join(missing)}. " if missing else ". "
@@ -186,7 +201,8 @@ def _add_federated_results(body: Element, progress: JobProgress, report: Report)
         "A patient's images together count once. The 95% intervals cover the noise and the sampling of patients at "
         "these hospitals, not the choice of hospitals. A ROC curve is a smooth fit to the noisy sum, with the measured "
         "AUC as its area; its points are measured separately. The federation measures no prevalence: unless "
-        f"`padsum report --prevalence` states one, {NEUTRAL_PREVALENCE} is assumed."
+        f"`padsum report --prevalence` states one, {'that of the model' if job.calibration else NEUTRAL_PREVALENCE} is "
+        "assumed."
     )
     add_element(body, "p", text)
     auc_heading = "AUC within hospitals" if final.test.is_balanced else "AUC"
@@ -222,8 +238,9 @@ def _add_metrics(
     add_table(body, ["Label", f"{count_heading}, + / -", *headings], rows)
     text = (
         "The AUPRC, the Brier score and all probabilities hold at the assumed prevalence. A figure that is mostly "
-        "noise is unavailable. Calibration and thresholds come from the federation's validation split: there, the "
-        "balanced threshold has a likelihood ratio of 1, and the sensitive one a sensitivity of at least 0.9."
+        "noise is unavailable. Calibration and thresholds come from the validation split of the job that trained the "
+        "model: there, the balanced threshold has a likelihood ratio of 1, and the sensitive one a sensitivity of at "
+        "least 0.9."
     )
     add_element(body, "p", text)
     rows = [

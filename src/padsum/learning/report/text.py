@@ -1,0 +1,32 @@
+"""The main figures of a report, for a terminal."""
+
+from collections.abc import Iterator, Sequence
+
+from padsum.formatting import replace_control_characters
+from padsum.learning.report.page import Report, format_estimate
+
+
+def format_results(report: Report) -> str:
+    missing = [name for item in report.statistic_rounds[-1:] for name in item.missing_hospitals]
+    count = sum(item.is_in_test for item in report.hospitals)
+    title = f"Results of {count} hospitals, with 95% intervals." + f" Missing: {', '.join(missing)}." * bool(missing)
+    headings = "Label", "AUC", "Threshold", "Sensitivity", "Specificity"
+    lines = [title, "", *_align_columns([headings, *_iterate_test_rows(report)])]
+    return "\n".join(replace_control_characters(line).rstrip() for line in lines)
+
+
+def _iterate_test_rows(report: Report) -> Iterator[Sequence[str]]:
+    for label, item in report.test_metrics.items():
+        cells = label, format_estimate(item.estimates["auc"] if item else None)
+        if item is None or not item.thresholds:
+            yield *cells, "", "", ""
+            continue
+        for name, threshold in item.thresholds.items():
+            rates = (format_estimate(item.estimates[f"{name}_{kind}"]) for kind in ("sensitivity", "specificity"))
+            yield *cells, f"{threshold:.4g} ({name})", *rates
+            cells = "", ""
+
+
+def _align_columns(rows: Sequence[Sequence[str]]) -> list[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)) for row in rows]

@@ -1,0 +1,71 @@
+"""Jobs that measure and do not train: their settings, and the refusals that keep them from running."""
+
+from typing import Final
+
+from padsum.config.toml import Table, build_table, convert_table, merge_tables
+from padsum.coordinator.status import FederationStatus
+from padsum.errors import ConfigError
+from padsum.learning.job import DEFAULT_STUDY_EPSILON, JobKind, JobSpec
+from padsum.learning.plugins.prediction import check_trainer_path
+from padsum.learning.weights import Weights
+
+# These decide a model's scores.
+_MODEL_KEYS: Final = (
+    "backbone",
+    "feature_count",
+    "labels",
+    "trainer",
+    "trainer_options",
+    "tensor_roles",
+    "parameter_count",
+    "tensors",
+    "calibration",
+)
+# These say which data it was made for, and may be changed.
+_INHERITED_KEYS: Final = ("dataset", "label_policy", "views", "label_map", "training_s")
+_REFUSAL_CAUSES: Final = ("hospital_error", "hospital_refused")
+
+
+def build_evaluation_job(weights: Weights, settings: Table) -> JobSpec:
+    """Return a job that evaluates `weights`, with the job keys `settings`. A plug-in's model needs `trainer`."""
+    if not weights.job.has_data:
+        raise ConfigError(f"the model has backbone={weights.job.backbone!r}, so no hospital can compute its scores")
+    if weights.job.has_plugin:
+        check_trainer_path(weights.job, settings.get("trainer"))
+    model_table = build_table(weights.job) | build_table({"calibration": weights.calibration_by_label})
+    for key in settings.keys() & _MODEL_KEYS:
+        if settings[key] != model_table[key]:
+            raise ConfigError(
+                f"job.{key}={settings[key]!r} differs from that of the model, which is evaluated as it is"
+            )
+    table = {key: value for key, value in model_table.items() if key in _MODEL_KEYS + _INHERITED_KEYS}
+    return _build_job("evaluation", table | {"name": f"evaluate-{weights.job.name}"}, settings)
+
+
+def _build_job(kind: JobKind, defaults: Table, settings: Table) -> JobSpec:
+    table = merge_tables(defaults | {"kind": kind, "privacy": {"epsilon": DEFAULT_STUDY_EPSILON}}, settings)
+    if table["kind"] != kind:
+        raise ConfigError(f"job.kind={table['kind']!r}, but this command starts a job of kind={kind!r}")
+    # The number of rounds follows from the keys that all kinds have.
+    shared_table: Table = {key: table[key] for key in ("privacy", "trainer") if key in table}
+    round_count = convert_table(shared_table, JobSpec, "the job").fixed_round_count
+    return convert_table({"rounds": round_count} | table, JobSpec, "the job")
+
+
+def describe_blocking_refusals(status: FederationStatus, job_id: str) -> str | None:
+    """Return the hospitals' reasons if the job has closed no round, and too few of its cohort would contribute."""
+    job = next((item for item in status.jobs if item.job_id == job_id and item.state == "running"), None)
+    if job is None or status.job_id != job_id or status.closed_round_count or not status.is_leader:
+        return None
+    cohort_ids = set(job.hospital_ids or (item.hospital_id for item in status.hospitals))
+    problems = [
+        item
+        for item in status.health.problems
+        if item.cause in _REFUSAL_CAUSES
+        and job.number in (item.job_numbers or (job.number,))
+        and cohort_ids.intersection(item.hospital_ids)
+    ]
+    willing_ids = cohort_ids.difference(*(item.hospital_ids for item in problems))
+    if not problems or len(willing_ids) >= status.policy.min_participants:
+        return None
+    return "; ".join(item.summary for item in problems)

@@ -1,0 +1,60 @@
+"""Jobs that measure and do not train, against a running cluster."""
+
+import json
+
+import numpy as np
+import pytest
+
+from padsum import api
+from padsum.learning.calibration import LabelCalibration
+from padsum.learning.head import BuiltinHead
+from padsum.learning.weights import Weights
+from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster
+
+COHORT = f"hospital_ids={list(range(11))}"
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("study")
+    with start_cluster(directory, {"job": None, "rounds": {"interval_s": 0}}) as cluster:
+        yield cluster.directory
+
+
+def write_model(federation, path, threshold):
+    """Its logit rises with the feature that decides the label."""
+    job = api.build_job(federation.parent / "dataset", name="given", parameter_count=100)
+    linear_weights = 4 * np.eye(1, FEATURE_COUNT + 1)
+    parameters = np.pad(BuiltinHead(job).expand_linear_weights(linear_weights), (FEATURE_COUNT, 0))
+    api.save_model(Weights(job, parameters, 20, (LabelCalibration(2.0, 0.0, (threshold, -0.5), 0.5),)), path)
+    return path
+
+
+def test_evaluation_reports_the_given_thresholds(federation, tmp_path):
+    path = write_model(federation, tmp_path / "model.safetensors", 0.7)
+    output = run_padsum("job", "evaluate", federation, path, "--set", COHORT).stdout
+    assert "epsilon 3.5" in output and "Results of 11 hospitals" in output and "(balanced)" in output
+    report = json.loads(run_padsum("report", federation, "--json", "--data", federation.parent / "dataset").stdout)
+    measured, exact = (report[name]["pneumonia"] for name in ("test_metrics", "local_metrics"))
+    assert measured["thresholds"] == pytest.approx(exact["thresholds"], abs=0.05)
+    assert exact["estimates"]["balanced_sensitivity"]["value"] < 0.6
+    for name in ("auc", "balanced_sensitivity", "balanced_specificity", "sensitive_specificity"):
+        assert measured["estimates"][name]["value"] == pytest.approx(exact["estimates"][name]["value"], abs=0.15)
+    run_padsum("report", federation, "-o", tmp_path / "report.html")
+    assert "round 2 of 2" in run_padsum("history", federation).stdout
+    assert "evaluate-given" in run_padsum("job", "list", federation).stdout
+    assert api.fetch_model(federation, best=True).calibration == api.load_model(path).calibration
+
+
+def test_evaluation_that_hospitals_refuse_fails_without_a_round(federation, tmp_path):
+    path = write_model(federation, tmp_path / "model.safetensors", 0.0)
+    error = run_padsum("job", "evaluate", federation, path, "--set", "dataset=absent", expected_exit_code=2).stderr
+    assert "no data set for job.dataset='absent'" in error
+    assert api.list_jobs(federation)[-1]["status"] == "stopped"
+    assert not api.read_history(federation).spent_costs
+
+
+def test_plugin_is_evaluated_only_if_the_caller_names_it(federation, tmp_path):
+    job = api.build_job(federation.parent / "dataset", trainer="absent_module:Trainer", parameter_count=3)
+    api.save_model(Weights(job, np.zeros(3, np.float32)), path := tmp_path / "model.safetensors")
+    assert "--trainer" in run_padsum("job", "evaluate", federation, path, expected_exit_code=2).stderr
