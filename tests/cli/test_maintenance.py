@@ -136,7 +136,8 @@ def test_operator_reaches_a_moved_leader_until_its_old_machine_stops(cluster):
 
     run_padsum("move-coordinator", cluster.directory, leader_id, cluster.port_allocator.allocate_address())
 
-    assert cluster.wait_for_rounds().replication.leader_id == leader_id
+    assert leader_id in cluster.call_operator(lambda client: client.get_replica_statuses())
+    cluster.wait_for_rounds()
     run_padsum("move-coordinator", cluster.directory, leader_id, old_address)
     # The running coordinators keep their etcd ports, which each move has chosen anew.
     for path, content in contents.items():

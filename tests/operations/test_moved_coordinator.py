@@ -3,6 +3,7 @@ from datetime import timedelta
 from msgspec.structs import replace
 
 from padsum.config.address import Address
+from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.federation import CoordinatorSpec, Federation, KeyServerSpec
 from padsum.config.nodes import load_coordinator_config
 from padsum.operations import certificates
@@ -60,11 +61,13 @@ def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_sett
     for key, site in enumerate(sites):
         config = join_federation(site, directory / f"coordinator-{key}")
         expected = load_coordinator_config(directory / f"coordinator-{key}")
-        assert (config.peers, config.listen_address, config.etcd) == (
+        assert (config.peers, config.listen_address, config.etcd, config.move_count) == (
             expected.peers,
             expected.listen_address,
             expected.etcd,
+            key == 2,
         )
-        assert config.peers[2].address == Address("new.example.org", 7500)
+        roster = load_authority(directory).read_roster().roster
+        assert get_coordinator_addresses(config, roster)[2] == Address("new.example.org", 7500)
         assert config.dashboard_address.port == (7503 if key == 2 else 8403)
         assert config.rounds == replace(expected.rounds, interval_s=60.0)

@@ -218,6 +218,8 @@ class CoordinatorMachine(Machine):
             coordinator_id=self.node_id,
             listen_address=Address(self.name, 1),
             peers=peers,
+            coordinator_addresses=self.get_coordinator_addresses(),
+            move_count=0,
             rounds=self.simulation.settings,
             job=JobSpec(name="tiny"),
             key_capacity=INDEPENDENT_LINKS,

@@ -41,7 +41,8 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("prune", "maintenance:prune_aggregates", "Operate"),
     ("restart", "maintenance:restart_coordinators", "Operate"),
     ("handover", "maintenance:hand_over_leadership", "Operate"),
-    ("move-coordinator", "maintenance:move_coordinator", "Operate"),
+    ("move-coordinator", "servers:move_coordinator", "Operate"),
+    ("move-key-server", "servers:move_key_server", "Operate"),
     ("recover", "maintenance:recover_log", "Operate"),
     # Use the model
     ("job", "job:app", "Use the model"),

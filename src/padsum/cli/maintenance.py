@@ -1,12 +1,11 @@
-"""`padsum backup`, `restore`, `prune`, `restart`, `handover`, `move-coordinator` and `recover`."""
+"""`padsum backup`, `restore`, `prune`, `restart`, `handover` and `recover`."""
 
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from padsum.cli.arguments import FederationArgument, OperatorArgument, YesOption
-from padsum.cli.member import OfflineOption, publish_members
+from padsum.cli.arguments import OperatorArgument, YesOption
 
 JobScopeOption = Annotated[
     str | None, typer.Option("--job", metavar="JOB", help="Prune only this job: its number, ID or name. Default: all.")
@@ -140,39 +139,6 @@ def hand_over_leadership(
 
     old_id, new_id = call_coordinators(directory, lambda client: maintenance.hand_over_leadership(client, successor_id))
     print(f"coordinator-{new_id} " + ("already leads." if new_id == old_id else f"has succeeded coordinator-{old_id}."))
-
-
-def move_coordinator(
-    directory: FederationArgument,
-    coordinator_id: Annotated[int, typer.Argument(metavar="ID", help="The coordinator's number.")],
-    address: Annotated[str, typer.Argument(metavar="HOST:PORT", help="The address of its new machine.")],
-    offline: OfflineOption = False,
-) -> None:
-    """At the authority: give a coordinator's replacement a new address. With the old address this is not needed."""
-    import padsum.operations.replacement as replacement
-    from padsum.config.address import parse_address
-    from padsum.errors import ConfigError
-    from padsum.operations.rosters import open_authority
-
-    try:
-        new_address = parse_address(address)
-    except ValueError as error:
-        raise ConfigError(f"address={address!r}: {error}") from None
-    spec = replacement.move_coordinator(open_authority(directory, is_offline=offline), coordinator_id, new_address)
-    print(f"coordinator-{coordinator_id} is now at {spec.address}, with etcd at {spec.etcd_peer_address}.")
-    if offline:
-        print(f"First run: padsum member publish {directory}")
-    else:
-        publish_members(directory)
-    print("Hospitals and aggregators take the address from the roster, without a restart.")
-    print(f"Only one that reaches no server any more needs a copy of {directory}/authority/roster.json in its bundle.")
-    print(f"1. Give the other coordinators their node.toml, and the operators their bundles, from {directory}.")
-    print("2. Restart the other coordinators, one at a time.")
-    print(
-        f"3. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
-    )
-    print("A node that holds its own keys takes each of these files with `padsum join BUNDLE RETURNED` instead.")
-    print("The new machine needs that node's BUNDLE without data/, or else a new key from `padsum member replace-key`.")
 
 
 def recover_log(

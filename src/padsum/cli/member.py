@@ -1,5 +1,7 @@
 """`padsum member`."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -40,36 +42,43 @@ def add_member(
     ] = None,
     is_new_site: Annotated[bool, typer.Option("--new-site", help="This site is none of the removed ones.")] = False,
     is_aggregator: Annotated[bool, typer.Option("--aggregator", help="Add an aggregator node instead.")] = False,
+    is_key_server: Annotated[bool, typer.Option("--key-server", help="Add a key server instead.")] = False,
     address: Annotated[
-        str | None, typer.Option(metavar="HOST:PORT", help="The aggregator's address. Default: a free loopback port.")
+        str | None, typer.Option(metavar="HOST:PORT", help="The server's address. Default: a free loopback port.")
     ] = None,
     offline: OfflineOption = False,
 ) -> None:
-    """Sign a roster with one more hospital or aggregator, write its bundle, and send the roster to the cluster."""
-    from padsum.config.federation import AggregatorSpec, HospitalSpec
+    """Sign a roster with one more hospital, aggregator or key server, write its bundle, and publish the roster."""
+    from padsum.config.federation import AggregatorSpec, HospitalSpec, KeyServerSpec
     from padsum.config.toml import build_table, convert_table, keep_site_paths, merge_tables, parse_overrides
-    from padsum.operations.membership import add_aggregator, add_hospital
+    from padsum.operations.membership import add_aggregator, add_hospital, add_key_server
     from padsum.operations.rosters import open_authority
     from padsum.operations.unfinished import find_addition, run_addition
 
-    if is_aggregator and (name or data_path):
-        raise ConfigError("--name and --data apply to a hospital, not to --aggregator")
-    if is_new_site + bool(returning_ids) + is_aggregator > 1:
-        raise ConfigError("--new-site, --returning and --aggregator exclude each other")
-    if address and not is_aggregator:
-        raise ConfigError(f"--address={address} needs --aggregator, because a hospital only dials out")
+    is_server = is_aggregator or is_key_server
+    if is_server and (name or data_path):
+        raise ConfigError("--name and --data apply to a hospital, not to --aggregator or --key-server")
+    if is_new_site + bool(returning_ids) + is_aggregator + is_key_server > 1:
+        raise ConfigError("--new-site, --returning, --aggregator and --key-server exclude each other")
+    if address and not is_server:
+        raise ConfigError(f"--address={address} needs --aggregator or --key-server, because a hospital only dials out")
     overrides, authority = parse_overrides(assignments or ()), open_authority(directory, is_offline=offline)
-    spec: AggregatorSpec | HospitalSpec
+    server_table = build_table({"address": address, "request": request_path}) | overrides
+    spec: AggregatorSpec | KeyServerSpec | HospitalSpec
+    add_node: Callable[[], NodeConfig]
     if is_aggregator:
-        table = build_table({"address": address, "request": request_path})
-        spec = convert_table(table | overrides, AggregatorSpec, "member add")
+        spec = convert_table(server_table, AggregatorSpec, "member add")
+        add_node = partial(add_aggregator, authority, spec)
+    elif is_key_server:
+        spec = convert_table(server_table, KeyServerSpec, "member add")
+        add_node = partial(add_key_server, authority, spec)
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
         learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
         learning["former_hospital_ids"] = sorted(set(returning_ids or ()))
         table = {"name": name, "request": request_path, "learning": learning}
         spec = convert_table(keep_site_paths(merge_tables(table, overrides)), HospitalSpec, "member add")
-        roster = authority.read_roster().roster
+        add_node, roster = partial(add_hospital, authority, spec), authority.read_roster().roster
         if unknown_ids := [key for key in returning_ids or () if not 0 <= key < roster.next_hospital_id]:
             raise ConfigError(f"--returning={unknown_ids[0]} has never been a hospital ID of this federation")
         is_declared = is_new_site or returning_ids or "former_hospital_ids" in overrides.get("learning", {})
@@ -79,13 +88,13 @@ def add_member(
                 "this site, so that its patients get no second lifetime privacy budget, or else --new-site"
             )
     with run_addition(authority):
-        config = find_addition(authority, spec) or (
-            add_hospital(authority, spec) if isinstance(spec, HospitalSpec) else add_aggregator(authority, spec)
-        )
+        config = find_addition(authority, spec) or add_node()
         bundle_directory = directory / config.name
         print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {bundle_directory}.")
         if isinstance(spec, HospitalSpec) and spec.learning and (former_ids := spec.learning.former_hospital_ids):
             print(f"Its lifetime privacy budget includes what the hospital IDs {list(former_ids)} have spent.")
+        if is_key_server:
+            print("It takes over a share of the links, which supply no key until it runs.")
         _print_fingerprints(config, spec.request)
         if not offline:
             publish_members(directory)
@@ -203,7 +212,7 @@ def list_members(directory: FederationArgument) -> None:
     for member in roster.hospitals:
         print(f"{member.member_id:>5}  {member.name}")
     for endpoint in roster.endpoints:
-        print(f"{endpoint.role}-{endpoint.node_id} at {endpoint.address}")
+        print(f"{endpoint.name} at {endpoint.address}")
 
 
 def _print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:

@@ -171,6 +171,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     rounds: RoundSettings = RoundSettings()
     key_capacity: SharedCapacity = INDEPENDENT_LINKS
     job: JobSpec | None = None
+    # As in the roster's Endpoint, when this file was written.
+    move_count: Annotated[int, Meta(ge=0)] = 0
 
     def __post_init__(self) -> None:
         peer_ids = [peer.coordinator_id for peer in self.peers]
@@ -180,6 +182,10 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     @property
     def identity(self) -> Identity:
         return Identity(self.role, str(self.coordinator_id))
+
+    @property
+    def coordinator_addresses(self) -> dict[int, Address]:
+        return {peer.coordinator_id: peer.address for peer in self.peers}
 
     @property
     def etcd_credentials(self) -> Credentials:
@@ -224,7 +230,10 @@ class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
 
 
 class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
-    """Serves the links whose `supply.shard_by` end is in [first_hospital_id, end_hospital_id); None: no upper end."""
+    """Serves the links whose `supply.shard_by` end is in [first_hospital_id, end_hospital_id); None: no upper end.
+
+    A roster that lists the key servers replaces that range.
+    """
 
     role = "key-server"
 
@@ -234,6 +243,7 @@ class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
     end_hospital_id: NodeId | None = None
     swap_is_encrypted: bool = False  # As in HospitalConfig.
     supply: KeySupply = KeySupply()
+    move_count: Annotated[int, Meta(ge=0)] = 0  # As in CoordinatorConfig.
 
     def __post_init__(self) -> None:
         if self.end_hospital_id is not None and self.end_hospital_id <= self.first_hospital_id:

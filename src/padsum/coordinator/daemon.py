@@ -69,13 +69,10 @@ class Coordinator:
             observer,
             self._get_roster,
             self.operators.rosters.offer_roster,
-            lambda: {
-                peer.coordinator_id: peer.address
-                for peer in config.peers
-                if peer.coordinator_id != config.coordinator_id
-            },
+            lambda: self.replica.peer_addresses,
         )
         self.replica.drain = self.drain
+        self.replica.get_roster = lambda: self._get_roster().roster
         # Answers to other coordinators besides those of replication, by the type of the request.
         self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
 
@@ -122,8 +119,7 @@ class Coordinator:
                 if is_link_opening(await connection.peek()):
                     await self.hospitals.serve_aggregator(connection)
             case "coordinator":
-                is_member = any(item.coordinator_id == peer.node_id for item in self._config.peers)
-                if is_member and str(peer) != self._config.name and is_link_opening(await connection.peek()):
+                if peer.node_id in self.replica.peer_addresses and is_link_opening(await connection.peek()):
                     await self.hospitals.serve_aggregator(connection)
                 else:
                     await self.replica.serve_peer(connection, self.peer_handlers)

@@ -127,6 +127,9 @@ class HospitalConnections:
                     self._offer_roster(signed_roster)
                 except ProtocolError as error:
                     aggregator.link.send(messages.Refuse(connection_id, truncate_text(error)))
+            case messages.NewerRoster(signed_roster):
+                with contextlib.suppress(ProtocolError):
+                    self._offer_roster(signed_roster)
             case messages.LinkOpened(roster_version):
                 aggregator.roster_version = roster_version
                 self._send_link_state(aggregator)

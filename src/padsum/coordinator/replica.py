@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
+from padsum.config.endpoints import build_coordinator_list
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.lineage import build_lineage
@@ -23,6 +24,7 @@ from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
 from padsum.protocol import log
 from padsum.protocol.log import Body, Entry, LogState
+from padsum.protocol.roster import Roster
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
@@ -134,6 +136,9 @@ class RoundReplica(Replica[Entry, LogState]):
         self._restart_requested = asyncio.Event()
         # What precedes an operator's restart. A coordinator also drains its aggregator.
         self.drain: Callable[[], Awaitable[None]] = self.prepare_stop
+        # Returns the latest roster that this coordinator has seen.
+        self.get_roster: Callable[[], Roster] = lambda: config.roster
+        self._followed_roster = config.roster
 
     @property
     def needs_witnesses(self) -> bool:
@@ -271,6 +276,11 @@ class RoundReplica(Replica[Entry, LogState]):
             return self._create_entry(log.TermStarted(), term, state)
         body = log.LogRecovered(generation.id_floor, is_forced=True)
         return self._create_entry(body, term, state, generation.min_wall_time)
+
+    def _follow_roster(self) -> None:
+        if (roster := self.get_roster()) is not self._followed_roster:
+            self._followed_roster = roster
+            self._peers.set_coordinators(build_coordinator_list(self._config, roster))
 
     def _get_lineage(self) -> Lineage:
         # A follower only lags, and a leader is vetoed only once it has confirmed its term.

@@ -21,8 +21,7 @@ from padsum.dashboard.metrics import render_metrics
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.transport.http import create_json_response, serve_application
-from padsum.transport.rpc import RpcClient
-from padsum.transport.tls import Identity, create_client_context, create_server_context
+from padsum.transport.tls import create_server_context
 
 MAX_REQUEST_BYTES = 1024
 CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
@@ -111,12 +110,7 @@ async def serve_dashboard(config: CoordinatorConfig, coordinator: Coordinator) -
     if not is_loopback(config.dashboard_address):
         context = create_server_context(config.credentials)
         context.verify_mode = ssl.CERT_NONE
-    client_context = create_client_context(config.credentials)
-    peers = {
-        peer.coordinator_id: RpcClient(peer.address, client_context, Identity("coordinator", str(peer.coordinator_id)))
-        for peer in config.peers
-        if peer.coordinator_id != config.coordinator_id
-    }
+    peers = coordinator.replica.peer_clients
     snapshots = SnapshotSource(peers, coordinator.replica, coordinator.operators)
     directory = DashboardDirectory(config, peers)
     coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot

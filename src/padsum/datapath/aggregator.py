@@ -261,6 +261,9 @@ class Aggregator:
         if isinstance(command, messages.LinkState):
             uplink.term, uplink.needs_witnesses = command.term, command.needs_witnesses
             uplink.stall_timeout_s = command.stall_timeout_s
+            own = self._get_roster()
+            if uplink.roster_version is None and 0 < (command.roster_version or 0) < own.roster.version:
+                uplink.link.send(messages.NewerRoster(own))
             uplink.roster_version = command.roster_version
             present_ids = self.get_present_ids(uplink.coordinator_id)
             changed_ids = None if present_ids == uplink.reported_ids else present_ids

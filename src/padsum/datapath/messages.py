@@ -97,6 +97,12 @@ class LinkOpened(_Message, frozen=True):
     roster_version: int
 
 
+class NewerRoster(_Message, frozen=True):
+    """Answers a LinkState with a lower roster version. A server that was moved or added may be alone in having it."""
+
+    signed_roster: SignedRoster
+
+
 class Presence(_Message, frozen=True):
     """Answers a LinkState. `hospital_ids` say that they reach this coordinator too; None if they are unchanged."""
 
@@ -167,7 +173,7 @@ SessionCommand = Configure | Deliver | SendBlob | DropBlob | Refuse | EndConnect
 RoundCommand = StartRound | GetPartialSum | EndRound
 Command = LinkState | UpdateRoster | SessionCommand | RoundCommand
 SessionNotice = SessionRequested | Received | UploadAdded | ConnectionClosed | PartialSum | Traffic
-Notice = LinkOpened | Presence | Attach | SessionNotice
+Notice = LinkOpened | NewerRoster | Presence | Attach | SessionNotice
 
 Outgoing = TypeVar("Outgoing", contravariant=True)
 

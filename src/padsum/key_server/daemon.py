@@ -5,8 +5,9 @@ from contextlib import ExitStack
 from functools import partial
 
 from padsum.audit.log import AuditLog
+from padsum.config.endpoints import get_shard_range
 from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.events import KeyTotals, NodeStarted, Observer
 from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
@@ -23,8 +24,8 @@ MAINTENANCE_INTERVAL_S = 1.0
 
 def create_link_table(config: KeyServerConfig) -> LinkTable:
     """Return the links of `config`. Only the first start fills the pools to `initial_age_s`: a restart adds no key."""
-    links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id)
     roster = read_latest_roster(config).roster
+    links = LinkTable(config.supply, *get_shard_range(config, roster))
     links.set_hospitals(roster.hospital_ids, roster.hub_ids)
     if not path_exists(config.data_directory / ROSTER_FILE_NAME):
         links.reset_pools(config.supply.initial_age_s)
@@ -62,6 +63,7 @@ async def run_key_server(
         membership = Membership(config, service)
         # The roster file marks the first start for `create_link_table`, so it precedes the first delivery.
         await membership.writer.wait_for_writes()
+        membership.require_current_machine()
         application = create_application(service, membership, config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):
@@ -70,6 +72,8 @@ async def run_key_server(
                     observer.record(KeyTotals(*service.links.get_totals()))
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     membership.writer.schedule_write(membership.signed_roster)  # Repeats a failed write.
+                    # With exit code 1 its supervisor starts it again, in case the new bundle has replaced this one.
+                    membership.require_current_machine(PadsumError)
                     service.copies.void_overdue(service.links.clock())
                     service.plan_draws.remove_expired(service.links.clock())
             except asyncio.CancelledError:

@@ -34,8 +34,7 @@ class LinkTable:
     ) -> None:
         self.supply = supply
         self.clock = clock
-        self._first_hospital_id = first_hospital_id
-        self._end_hospital_id = _ID_LIMIT if end_hospital_id is None else end_hospital_id
+        self.set_range(first_hospital_id, end_hospital_id)
         self._pools_per_link = 2 if supply.standard_only else 1
         # The sorted codes of the links, and the first pool of each. The last element is a sentinel for searches.
         self._link_codes = np.array([_ID_LIMIT**2], np.intp)
@@ -45,6 +44,11 @@ class LinkTable:
         self._end_ids = np.zeros((0, 2), np.intp)
         self._is_corrupt = np.zeros(0, np.bool_)
         self._groups = GroupPools(supply.capacity, supply.lifetime_s) if supply.has_groups else None
+
+    def set_range(self, first_hospital_id: int, end_hospital_id: int | None) -> None:
+        """Takes effect with the next `set_hospitals`."""
+        self._first_hospital_id = first_hospital_id
+        self._end_hospital_id = _ID_LIMIT if end_hospital_id is None else end_hospital_id
 
     def set_hospitals(self, hospital_ids: Iterable[int], hub_ids: tuple[int, ...] | None = None) -> None:
         """Start empty pools for new links, and stop those that have ended. The arguments are a roster's."""

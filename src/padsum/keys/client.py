@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from padsum.clock import get_monotonic_time
+from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys.batch import BatchSource
 from padsum.keys.device import get_call_path
@@ -67,7 +68,7 @@ class KeyClient:
 
     def __init__(self, hospital_id: int, settings: KeySettings, credentials: Credentials, data_directory: Path) -> None:
         self._hospital_id = hospital_id
-        self._settings = settings
+        self._configured_settings = self._settings = settings
         self._data_directory = data_directory
         self._roster: SignedRoster | None = None
         # Gets a key server's name and its newer roster, which is not verified yet.
@@ -95,7 +96,7 @@ class KeyClient:
 
     def set_roster(self, roster: SignedRoster, peer_ids: Iterable[int]) -> None:
         """Use the links to `peer_ids`, connect to their servers, and send `roster` to those with an older one."""
-        self._roster = roster
+        self._roster, self._settings = roster, get_key_settings(self._configured_settings, roster.roster)
         groups = self._settings.group_links(self._hospital_id, peer_ids)
         sae_ids_by_source = {}
         for device, ids in groups:
@@ -364,7 +365,7 @@ class KeyClient:
         """Send the roster to each key server whose last reply named an older version, such as one with an old disk."""
         if self._roster is None:
             return
-        for _, source in self._sources:
+        for source in self._peer_ids_by_source:
             endpoint = source.endpoint
             is_outdated = endpoint.roster_version is not None and endpoint.roster_version < self._roster.roster.version
             if is_outdated and not is_task_running(self._roster_tasks.get(endpoint)):

@@ -14,8 +14,10 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
+from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice
 from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.formatting import format_bytes, format_ids
@@ -77,6 +79,7 @@ class _SourceReport:
 async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     """Return the severity and the text of the finding, for the load in `config.keys`."""
     roster = read_latest_roster(config).roster
+    config = replace(config, keys=get_key_settings(config.keys, roster))
     member_ids = roster.hospital_ids
     groups = config.keys.group_links(config.hospital_id, config.list_peer_ids(roster))
     pad_bytes = _estimate_pad_bytes(config, len(member_ids))

@@ -104,26 +104,36 @@ def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> K
     return replace(spec, address=address, listen_address=spec.listen_address or get_listen_address(address))
 
 
-def update_endpoints(
-    roster: Roster, federation: Federation, aggregator_ids: Iterable[int] = (), moved_ids: Collection[int] = ()
-) -> Roster:
-    """Return `roster` with the addresses of `federation` for `aggregator_ids` and for the coordinators `moved_ids`.
+def list_server_endpoints(federation: Federation) -> list[Endpoint]:
+    """Return the coordinators and key servers of a resolved federation."""
+    return [Endpoint("coordinator", key, str(spec.address)) for key, spec in enumerate(federation.coordinators)] + [
+        Endpoint("key-server", shard.key_server_id, str(shard.address), first_hospital_id=shard.first_hospital_id)
+        for shard in federation.get_key_shards()
+    ]
 
-    Other endpoints stay, because another copy of the authority may have changed them. Missing coordinators are added.
+
+def update_endpoints(
+    roster: Roster, federation: Federation, aggregator_ids: Iterable[int] = (), moved_names: Collection[str] = ()
+) -> Roster:
+    """Return `roster` with the addresses of `federation` for `aggregator_ids` and for the servers `moved_names`.
+
+    Other endpoints stay, because another copy of the authority may have changed them. Missing servers are added.
     """
-    endpoints = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints}
-    changed = [
-        Endpoint("coordinator", node_id, str(spec.address))
-        for node_id, spec in enumerate(federation.coordinators)
-        if node_id in moved_ids or ("coordinator", node_id) not in endpoints
-    ] + [Endpoint("aggregator", node_id, str(federation.aggregators[node_id].address)) for node_id in aggregator_ids]
-    for endpoint in changed:
-        key = endpoint.role, endpoint.node_id
-        endpoints[key] = add_former_addresses(endpoint, endpoints.get(key, endpoint))
-    ordered = sorted(endpoints.values(), key=lambda endpoint: (endpoint.role != "coordinator", endpoint.node_id))
+    endpoints = {endpoint.name: endpoint for endpoint in roster.endpoints}
+    for endpoint in list_server_endpoints(federation):
+        if (earlier := endpoints.setdefault(endpoint.name, endpoint)) is not endpoint and endpoint.name in moved_names:
+            moved = replace(earlier, address=endpoint.address, move_count=earlier.move_count + 1)
+            endpoints[endpoint.name] = add_former_addresses(moved, earlier)
+    for key in aggregator_ids:
+        endpoint = Endpoint("aggregator", key, str(federation.aggregators[key].address))
+        endpoints[endpoint.name] = add_former_addresses(endpoint, endpoints.get(endpoint.name, endpoint))
+    ordered = sorted(
+        endpoints.values(), key=lambda endpoint: (endpoint.role != "coordinator", endpoint.role, endpoint.node_id)
+    )
     return replace(roster, endpoints=tuple(ordered))
 
 
 def add_former_addresses(endpoint: Endpoint, earlier: Endpoint) -> Endpoint:
     former_addresses = (endpoint.all_addresses | earlier.all_addresses) - {endpoint.address}
-    return replace(endpoint, former_addresses=tuple(sorted(former_addresses)))
+    move_count = max(endpoint.move_count, earlier.move_count)
+    return replace(endpoint, former_addresses=tuple(sorted(former_addresses)), move_count=move_count)

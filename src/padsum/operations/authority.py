@@ -31,6 +31,7 @@ from padsum.config.nodes import (
 )
 from padsum.config.toml import build_table, convert_table, encode_table, keep_site_paths, read_table
 from padsum.errors import ConfigError, PadsumError
+from padsum.operations.addresses import list_server_endpoints
 from padsum.operations.certificates import (
     CertificateAuthority,
     encode_pem,
@@ -146,14 +147,15 @@ class Authority:
                 f"or run `padsum member replace-key` for {node_name}"
             )
 
-    def require_current_addresses(self, roster: Roster, coordinator_ids: Container[int]) -> None:
-        """Raise ConfigError if the roster has another address for one of these coordinators than `federation`."""
-        for endpoint in roster.list_endpoints("coordinator"):
-            key = endpoint.node_id
-            if key in coordinator_ids and endpoint.address != str(self.federation.coordinators[key].address):
+    def require_current_addresses(self, roster: Roster, names: Container[str]) -> None:
+        """Raise ConfigError if `federation` lacks the roster's address of one of the servers `names`."""
+        addresses = {endpoint.name: endpoint.address for endpoint in list_server_endpoints(self.federation)}
+        for endpoint in roster.list_endpoints("coordinator") + roster.list_endpoints("key-server"):
+            if endpoint.name in names and endpoint.address != addresses.get(endpoint.name):
+                change = "moved" if endpoint.name in addresses else "added"
                 raise ConfigError(
-                    f"another copy of {self.directory} has moved coordinator-{key}: use that copy, or first repeat "
-                    f"`padsum move-coordinator {self.directory.parent} {key} {endpoint.address}`"
+                    f"another copy of {self.directory} has {change} {endpoint.name}: use that copy, or first run "
+                    f"`padsum move-{endpoint.role} {self.directory.parent} {endpoint.node_id} {endpoint.address}`"
                 )
 
     def list_issued_names(self) -> list[str]:

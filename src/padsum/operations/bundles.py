@@ -8,6 +8,7 @@ from typing import TypedDict
 import msgspec
 
 from padsum.config.address import LOOPBACK_HOST, Address
+from padsum.config.endpoints import get_key_shards
 from padsum.config.federation import Federation, HospitalSpec, require_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
@@ -134,6 +135,7 @@ def _build_coordinator_config(
         rounds=federation.rounds,
         key_capacity=federation.key.capacity,
         job=federation.job,
+        move_count=signed_roster.roster.get_move_count(f"coordinator-{coordinator_id}"),
     )
 
 
@@ -151,7 +153,7 @@ def _build_aggregator_config(authority: Authority, signed_roster: SignedRoster, 
 def _build_key_server_config(authority: Authority, signed_roster: SignedRoster, key_server_id: int) -> KeyServerConfig:
     federation = authority.federation
     spec = federation.key_servers[key_server_id]
-    shard, *later_shards = federation.get_key_shards()[key_server_id:]
+    shard, *later_shards = get_key_shards(federation.get_key_shards(), signed_roster.roster)[key_server_id:]
     return KeyServerConfig(
         **_build_common_fields(authority, signed_roster, f"key-server-{key_server_id}"),
         key_server_id=key_server_id,
@@ -159,6 +161,7 @@ def _build_key_server_config(authority: Authority, signed_roster: SignedRoster, 
         first_hospital_id=shard.first_hospital_id,
         end_hospital_id=later_shards[0].first_hospital_id if later_shards else None,
         supply=federation.key,
+        move_count=signed_roster.roster.get_move_count(f"key-server-{key_server_id}"),
     )
 
 

@@ -3,15 +3,16 @@
 import asyncio
 import contextlib
 import warnings
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import Self, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.address import parse_address
 from padsum.config.endpoints import get_coordinator_addresses
-from padsum.config.nodes import OperatorConfig
+from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, check_bundle_owner, read_latest_roster
 from padsum.config.site import read_site_settings
 from padsum.coordinator import requests
 from padsum.coordinator.lineage import build_entry_summary
@@ -22,12 +23,13 @@ from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobSchedule, JobStatus
 from padsum.protocol.messages import BudgetReport
-from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.replication.errors import DiskStalledError
 from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.recovery import get_majority, list_responsive
 from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationStatus
 from padsum.replication.records import LogPosition
+from padsum.storage import create_directory, write_durably
 from padsum.transport.proxy import use_proxy
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import revoke_keys
@@ -130,17 +132,51 @@ class OperatorClient:
         self._needs_leader = needs_leader
         self._fallback_id: int | None = None
         self._exit_stack = contextlib.ExitStack()
-        revoke_keys(config.roster.revoked_keys)
-        context = create_client_context(config.credentials)
+        self._context = create_client_context(config.credentials)
+        self.coordinators: dict[int, CoordinatorClient] = {}
+        # The highest roster version that has been requested. One that conflicts with the bundle's is not adopted.
+        self._requested_version = 0
+        self._apply_roster(read_latest_roster(config))
+
+    def _apply_roster(self, signed_roster: SignedRoster) -> None:
+        self.signed_roster, roster, previous = signed_roster, signed_roster.roster, self.coordinators
+        revoke_keys(roster.revoked_keys)
         # After `padsum move-coordinator`, the old machine runs on for a while, and may lead.
         former_addresses = {
             endpoint.node_id: list(map(parse_address, endpoint.former_addresses))
-            for endpoint in config.roster.list_endpoints("coordinator")
+            for endpoint in roster.list_endpoints("coordinator")
         }
         self.coordinators = {
-            key: CoordinatorClient(address, context, Identity("coordinator", str(key)), former_addresses.get(key, ()))
-            for key, address in get_coordinator_addresses(config, config.roster).items()
+            key: previous.pop(key)
+            if key in previous and previous[key].address == address
+            else CoordinatorClient(
+                address, self._context, Identity("coordinator", str(key)), former_addresses.get(key, ())
+            )
+            for key, address in get_coordinator_addresses(self.config, roster).items()
         }
+        for client in previous.values():
+            client.close()
+
+    async def _follow_roster(self, replies: Mapping[int, object]) -> bool:
+        """Adopt a later roster that one of `replies` shows. Return whether it changes the coordinators' addresses."""
+        statuses = [item.replication if isinstance(item, FederationStatus) else item for item in replies.values()]
+        versions = [
+            (item.roster_version, item.coordinator_id) for item in statuses if isinstance(item, ReplicationStatus)
+        ]
+        version, key = max(versions, default=(0, 0))
+        if version <= max(self.signed_roster.roster.version, self._requested_version) or key not in self.coordinators:
+            return False
+        self._requested_version, previous = version, dict(self.coordinators)
+        with contextlib.suppress(PadsumError, OSError):
+            latest = await self.coordinators[key].call(requests.GetLatestRoster(), SignedRoster, STATUS_TIMEOUT_S)
+            if check_successor(self.signed_roster, latest, self.config.authority_public_key):
+                self._apply_roster(latest)
+                if self.coordinators != previous:
+                    # A later command may find none of the bundle's addresses in use.
+                    check_bundle_owner(self.config.bundle_directory)
+                    create_directory(self.config.data_directory)
+                    write_durably(self.config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(latest))
+        return self.coordinators != previous
 
     async def __aenter__(self) -> Self:
         self._exit_stack.enter_context(use_operator_proxy(self.config))
@@ -174,7 +210,15 @@ class OperatorClient:
         timeout_s: float = STATUS_TIMEOUT_S,
     ) -> dict[int, Reply]:
         """Return the replies by coordinator ID, or at once and alone one that `is_sufficient`. Raise if none comes."""
+        while await self._follow_roster(
+            replies := await self._call_each(request, reply_type, is_sufficient, timeout_s)
+        ):
+            pass
+        return replies
 
+    async def _call_each(
+        self, request: object, reply_type: type[Reply], is_sufficient: Callable[[Reply], bool], timeout_s: float
+    ) -> dict[int, Reply]:
         async def call_coordinator(coordinator_id: int) -> tuple[int, Reply]:
             return coordinator_id, await self.coordinators[coordinator_id].call(request, reply_type, timeout_s)
 

@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from padsum.config.address import Address, can_listen, is_loopback
+from padsum.config.endpoints import DialingConfig
 from padsum.config.key_devices import check_key_ages
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
@@ -39,7 +40,7 @@ from padsum.learning.job import BUILTIN_TRAINER, DEFAULT_DATASET_NAME
 from padsum.operations.client import OperatorClient
 from padsum.operations.key_checks import check_key_delivery, list_device_links
 from padsum.operations.limits import check_limits
-from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
+from padsum.operations.probes import probe_aggregators, probe_coordinators
 from padsum.operations.renewal import RENEWED_DIRECTORY_NAME, check_credentials
 from padsum.operations.swap import describe_swap_risk
 from padsum.protocol.roster import Roster
@@ -168,8 +169,6 @@ def _is_renewed_copy(config: NodeConfig) -> bool:
 
 
 def _get_first_coordinator(config: HospitalConfig | CoordinatorConfig | AggregatorConfig) -> Address:
-    if isinstance(config, CoordinatorConfig):
-        return config.peers[0].address
     return next(iter(config.coordinator_addresses.values()))
 
 

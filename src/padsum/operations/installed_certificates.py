@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 from datetime import datetime
 
+from padsum.config.endpoints import DialingConfig, get_key_shards
+from padsum.config.keys import KeyShard
 from padsum.config.nodes import TLS_DIRECTORY_NAME, NodeConfig, OperatorConfig
 from padsum.coordinator.requests import GetPeerExpiryTimes
 from padsum.errors import PadsumError
 from padsum.operations.authority import Authority
 from padsum.operations.client import STATUS_TIMEOUT_S, OperatorClient
-from padsum.operations.probes import DialingConfig, probe_coordinators
+from padsum.operations.probes import probe_coordinators
 from padsum.transport.connection import connect
 from padsum.transport.pem import describe_expiry, format_time
 from padsum.transport.sessions import get_peer_expiry_times
@@ -27,15 +29,14 @@ async def fetch_expiry_times(config: OperatorConfig) -> dict[str, set[datetime]]
     """Return, by member, the expiry times in its latest handshakes with the coordinators and with this process."""
     context = create_client_context(config.credentials)
 
-    async def probe_key_server(index: int) -> None:
-        shard = config.key_shards[index]
+    async def probe_key_server(shard: KeyShard) -> None:
         with contextlib.suppress(PadsumError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_S):
                 (await connect(shard.address, context, Identity("key-server", str(shard.key_server_id)))).abort()
 
     replies = {}
     async with OperatorClient(config) as client:
-        await asyncio.gather(*map(probe_key_server, range(len(config.key_shards))))
+        await asyncio.gather(*map(probe_key_server, get_key_shards(config.key_shards, config.roster)))
         with contextlib.suppress(PadsumError):
             replies = await client.call_all(GetPeerExpiryTimes(), dict[str, datetime])
     expiry_times: dict[str, set[datetime]] = {}

@@ -16,6 +16,7 @@ from padsum.config.nodes import (
     TLS_DIRECTORY_NAME,
     CoordinatorConfig,
     HospitalConfig,
+    KeyServerConfig,
     NodeConfig,
     OperatorConfig,
     encode_node_config,
@@ -26,6 +27,7 @@ from padsum.errors import ConfigError
 from padsum.operations.enrolment import PENDING_DIRECTORY_NAME
 from padsum.operations.limits import Limits, get_limits, list_weaker_limits, read_accepted_limits, write_limits
 from padsum.operations.renewal import check_certificate, list_credentials
+from padsum.operations.replacement import apply_move
 from padsum.operations.site import write_settings
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.operators import compute_key_digest
@@ -47,7 +49,7 @@ def join_federation(
 ) -> NodeConfig:
     """Check the received files, and copy those that a node needs.
 
-    A site that has joined before keeps its node.toml, apart from the addresses of coordinators that have moved.
+    A site that has joined before keeps its node.toml, apart from the addresses of a server that has moved.
     It also keeps its dashboard token, and a later certificate of the same key.
     """
     bundle_directory = bundle_directory.absolute()
@@ -65,7 +67,8 @@ def join_federation(
             current = load_node_config(bundle_directory, NodeConfig)
             _check_replacement(current, received, data_directory)
             kept_paths = _list_kept_paths(current, received)
-            if (moved := _apply_moves(current, received)) != current:
+            if _is_moved(current, received):
+                moved = apply_move(current, received)
                 transaction.write_file(bundle_directory / CONFIG_FILE_NAME, encode_node_config(moved))
         else:
             config = replace(received, data_directory=Path("data"), audit_directory=Path("audit"))
@@ -153,23 +156,13 @@ def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory
         raise ConfigError(f"{current.name} has already joined; set learning.data in its {CONFIG_FILE_NAME}")
 
 
-def _apply_moves(current: NodeConfig, received: NodeConfig) -> NodeConfig:
-    """Replace the addresses that a coordinator has left. Any other address is the site's own choice."""
-    if not isinstance(current, CoordinatorConfig) or not isinstance(received, CoordinatorConfig):
-        return current
-    endpoints = [item for item in received.roster.endpoints if item.role == "coordinator"]
-    former_addresses = {(item.node_id, address) for item in endpoints for address in item.former_addresses}
-    moved_ids = {
-        peer.coordinator_id for peer in current.peers if (peer.coordinator_id, str(peer.address)) in former_addresses
-    }
-    moved_peers = {peer.coordinator_id: peer for peer in received.peers if peer.coordinator_id in moved_ids}
-    config = replace(current, peers=tuple(moved_peers.get(peer.coordinator_id, peer) for peer in current.peers))
-    if current.coordinator_id not in moved_ids:
-        return config
-    etcd = replace(received.etcd, binary=current.etcd.binary)
-    return replace(
-        config, etcd=etcd, listen_address=received.listen_address, dashboard_address=received.dashboard_address
-    )
+def _is_moved(current: NodeConfig, received: NodeConfig) -> bool:
+    """Releases up to 0.4.0 moved a coordinator without counting."""
+    endpoint = received.roster.find_endpoint(current.name)
+    if endpoint is None or not isinstance(current, CoordinatorConfig | KeyServerConfig):
+        return False
+    own_address = current.coordinator_addresses[endpoint.node_id] if isinstance(current, CoordinatorConfig) else None
+    return endpoint.move_count > current.move_count or str(own_address) in endpoint.former_addresses
 
 
 def _record_limits(

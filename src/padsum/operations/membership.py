@@ -11,10 +11,12 @@ from padsum.config.federation import (
     MAX_HOSPITAL_COUNT,
     AggregatorSpec,
     HospitalSpec,
+    KeyServerSpec,
     OperatorSpec,
     check_device_lifetimes,
 )
 from padsum.config.key_devices import add_sae_names, check_key_devices, confirm_key_ages
+from padsum.config.keys import compute_shard_boundaries
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
@@ -98,6 +100,36 @@ def add_aggregator(authority: Authority, spec: AggregatorSpec) -> NodeConfig:
     return config
 
 
+def add_key_server(authority: Authority, spec: KeyServerSpec) -> NodeConfig:
+    """Sign a roster that divides the links evenly among one more key server, and write its bundle."""
+    with authority.open_transaction() as transaction, PortAllocator() as port_allocator:
+        authority, roster = authority.reload_federation(), authority.read_roster().roster
+        federation, supply = authority.federation, authority.federation.key
+        authority.require_current_addresses(roster, [item.name for item in roster.list_endpoints("key-server")])
+        if not federation.key_servers:
+            raise ConfigError(f"{federation.name} has key_server_count = 0, so its hospitals use only key devices")
+        # A roster of a release up to 0.4.0 lists no key server.
+        roster, count = update_endpoints(roster, federation), len(federation.key_servers) + 1
+        try:
+            federation = replace(federation, key_server_count=count, key_servers=(*federation.key_servers, spec))
+            first_ids = compute_shard_boundaries(roster.next_hospital_id, count, supply.hub_count, supply.shard_by)
+        except ValueError as error:
+            raise ConfigError(f"cannot add a key server: {error}") from None
+        federation = resolve_federation(federation, port_allocator, roster.aggregator_ids)
+        keys, identity = _create_unrevoked_keys(roster, spec.request), Identity("key-server", str(count - 1))
+        authority = dataclasses.replace(authority, federation=federation)
+        authority.write_federation(transaction, federation)
+        endpoints = (
+            replace(item, first_hospital_id=first_ids[item.node_id]) if item.role == "key-server" else item
+            for item in update_endpoints(roster, federation).endpoints
+        )
+        roster = replace(roster, endpoints=tuple(endpoints))
+        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(str(identity), keys))
+        config = build_node_config(authority, signed_roster, identity)
+        _write_new_bundle(transaction, authority, config, keys, spec)
+    return config
+
+
 def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
     """Write the bundle of a new operator. Its certificate admits it; the roster records its key for a revocation."""
     with authority.open_transaction() as transaction:
@@ -148,7 +180,7 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
             # Its ID is never valid again, and with a handshake it learns why it is refused.
             changed = replace(changed, revoked_keys=roster.revoked_keys)
         if identity.role == "aggregator" and identity.node_id in roster.aggregator_ids:
-            endpoints = (item for item in roster.endpoints if f"{item.role}-{item.node_id}" != str(identity))
+            endpoints = (item for item in roster.endpoints if item.name != str(identity))
             changed = replace(changed, endpoints=tuple(endpoints))
         if changed != roster:
             if identity.role == "operator":
@@ -199,8 +231,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
                 f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
             )
         _require_unrevoked_name(previous, str(identity))
-        if identity.role == "coordinator":
-            authority.require_current_addresses(previous, [identity.node_id])
+        authority.require_current_addresses(previous, [str(identity)])
         # Without a request, a repetition replaces the key once more.
         replacement = None if request_path is None else ReplacementSpec(str(identity), request_path)
         if replacement is not None and (unfinished := find_addition(authority, replacement)):

@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Mapping
 
 from padsum.config.address import Address
-from padsum.config.endpoints import get_aggregator_addresses, get_coordinator_addresses
+from padsum.config.endpoints import DialingConfig, get_aggregator_addresses, get_coordinator_addresses
 from padsum.config.nodes import (
-    AggregatorConfig,
     CoordinatorConfig,
     HospitalConfig,
     NodeConfig,
@@ -22,16 +21,12 @@ from padsum.transport.tls import Identity, Role, create_client_context
 
 GREETING_TIMEOUT_S = 2.0
 
-DialingConfig = HospitalConfig | CoordinatorConfig | AggregatorConfig | OperatorConfig
-
 
 async def probe_coordinators(config: DialingConfig) -> list[str | None]:
     """Return, for each other coordinator, why it cannot be used, or None."""
+    addresses = get_coordinator_addresses(config, read_latest_roster(config).roster)
     if isinstance(config, CoordinatorConfig):
-        addresses = {peer.coordinator_id: peer.address for peer in config.peers}
-        del addresses[config.coordinator_id]
-    else:
-        addresses = get_coordinator_addresses(config, read_latest_roster(config).roster)
+        addresses.pop(config.coordinator_id, None)
     return await _probe_servers(config, "coordinator", addresses)
 
 

@@ -8,7 +8,6 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from padsum.config.address import parse_address
-from padsum.config.federation import require_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     TLS_DIRECTORY_NAMES,
@@ -18,6 +17,7 @@ from padsum.config.nodes import (
     read_latest_roster,
 )
 from padsum.errors import ConfigError
+from padsum.operations.addresses import list_server_endpoints
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_pem, list_certified_hosts
 from padsum.operations.transaction import open_transaction
@@ -66,10 +66,10 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
 
 def _require_current_host(authority: Authority, roster: Roster, node_name: str) -> None:
     """A certificate names no port, so only another copy's move to a new host prevents a renewal."""
-    for endpoint in roster.list_endpoints("coordinator"):
-        known_host = require_address(authority.federation.coordinators[endpoint.node_id].address).host
-        if node_name == f"coordinator-{endpoint.node_id}" and parse_address(endpoint.address).host != known_host:
-            authority.require_current_addresses(roster, [endpoint.node_id])
+    for known in list_server_endpoints(authority.federation):
+        endpoint = roster.find_endpoint(known.name) if known.name == node_name else None
+        if endpoint is not None and parse_address(endpoint.address).host != parse_address(known.address).host:
+            authority.require_current_addresses(roster, [node_name])
 
 
 def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> list[NodeConfig]:

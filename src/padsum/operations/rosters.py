@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
+from padsum.config.address import Address, parse_address
+from padsum.config.endpoints import get_key_shards
 from padsum.config.keys import KeyShard
 from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, load_operator_config
 from padsum.coordinator.requests import GetLatestRoster, OfferRoster
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
-from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
 from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.renewal import check_credentials
 from padsum.operations.transaction import complete_transaction
@@ -141,20 +143,36 @@ def _reconcile_authority(authority: Authority, directory: Path, report: Callable
     )
 
 
+def notify_former_key_servers(directory: Path, name: str) -> None:
+    """Send the roster to the former machines of the key server `name`, which then stops there. No hospital does."""
+
+    async def post_roster(config: OperatorConfig, addresses: Iterable[str]) -> None:
+        await asyncio.gather(*(_post_roster(config, parse_address(item), config.signed_roster) for item in addresses))
+
+    if (endpoint := (config := load_operator_config(directory)).roster.find_endpoint(name)) is not None:
+        with use_operator_proxy(config):
+            asyncio.run(post_roster(config, endpoint.former_addresses))
+
+
+async def _post_roster(config: OperatorConfig, address: Address, signed_roster: SignedRoster) -> str | None:
+    """Return why the key server at `address` has not confirmed the roster, or None."""
+    connector = create_connector(address, create_client_context(config.credentials, check_hostname=True))
+    url, timeout = f"https://{address}{ROSTER_PATH}", aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
+    try:
+        async with (
+            aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+            session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True),
+        ):
+            return None
+    except (aiohttp.ClientError, OSError) as error:
+        return str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+
+
 async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:
     """The key servers get it directly, so that a lockout from key depends on no coordinator."""
-    context = create_client_context(config.credentials, check_hostname=True)
 
     async def send_to_key_server(shard: KeyShard) -> None:
-        url, timeout = f"https://{shard.address}{ROSTER_PATH}", aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
-        try:
-            async with (
-                aiohttp.ClientSession(connector=create_connector(shard.address, context), timeout=timeout) as session,
-                session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True),
-            ):
-                pass
-        except (aiohttp.ClientError, OSError) as error:
-            cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+        if cause := await _post_roster(config, shard.address, signed_roster):
             report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
 
     async with OperatorClient(config) as client:
@@ -162,7 +180,7 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
         with contextlib.suppress(PadsumError, TimeoutError):
             async with asyncio.timeout(FIRST_COMMIT_TIMEOUT_S):
                 await client.change_roster(signed_roster)
-        await asyncio.gather(*map(send_to_key_server, config.key_shards))
+        await asyncio.gather(*map(send_to_key_server, get_key_shards(config.key_shards, signed_roster.roster)))
         # The others then disconnect from a revoked leader, which might never commit its own revocation.
         reached_ids: set[int] = set()
         # Each reply waits for a write, so all of them can be late or fail. Only the commit decides the outcome.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.config.federation import AggregatorSpec, HospitalSpec, OperatorSpec
+from padsum.config.federation import AggregatorSpec, HospitalSpec, KeyServerSpec, OperatorSpec
 from padsum.config.nodes import NodeConfig
 from padsum.config.toml import build_table, encode_table
 from padsum.errors import ConfigError
@@ -32,7 +32,7 @@ class ReplacementSpec(msgspec.Struct, frozen=True):
     request: Path
 
 
-MemberSpec = HospitalSpec | AggregatorSpec | OperatorSpec | ReplacementSpec
+MemberSpec = HospitalSpec | AggregatorSpec | KeyServerSpec | OperatorSpec | ReplacementSpec
 
 
 class _Addition(msgspec.Struct, frozen=True):

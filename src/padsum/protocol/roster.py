@@ -20,12 +20,22 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Endpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Where other nodes dial a server, as "host:port". `former_addresses` are those from which it has moved."""
+    """Where other nodes dial a server, as "host:port". `former_addresses` are those from which it has moved.
 
-    role: Literal["coordinator", "aggregator"]
+    A process whose node.toml has a lower `move_count` runs on a former machine. A key server holds the links from its
+    `first_hospital_id` to the next one's.
+    """
+
+    role: Literal["coordinator", "aggregator", "key-server"]
     node_id: int
     address: str
     former_addresses: tuple[str, ...] = ()
+    move_count: int = 0
+    first_hospital_id: int = 0
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}-{self.node_id}"
 
     @property
     def all_addresses(self) -> set[str]:
@@ -62,6 +72,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True)
 
     def list_endpoints(self, role: str) -> list[Endpoint]:
         return [endpoint for endpoint in self.endpoints if endpoint.role == role]
+
+    def find_endpoint(self, name: str) -> Endpoint | None:
+        return next((endpoint for endpoint in self.endpoints if endpoint.name == name), None)
+
+    def get_move_count(self, name: str) -> int:
+        return 0 if (endpoint := self.find_endpoint(name)) is None else endpoint.move_count
 
     @cached_property
     def aggregator_ids(self) -> frozenset[int]:
@@ -248,7 +264,7 @@ def _iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Itera
         for member in old.hospitals:
             if new.hospitals_by_id.get(member.member_id, member).public_key != member.public_key:
                 yield f"the key of hospital-{member.member_id}"
-    addresses = {endpoint.node_id: endpoint.all_addresses for endpoint in new.list_endpoints("coordinator")}
-    for endpoint in old.list_endpoints("coordinator"):
-        if not endpoint.all_addresses <= addresses.get(endpoint.node_id, endpoint.all_addresses):
-            yield f"the move of coordinator-{endpoint.node_id}"
+    for endpoint in old.endpoints:
+        successor = endpoint if endpoint.role == "aggregator" else new.find_endpoint(endpoint.name) or endpoint
+        if not endpoint.all_addresses <= successor.all_addresses or successor.move_count < endpoint.move_count:
+            yield f"the move of {endpoint.name}"

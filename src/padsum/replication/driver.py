@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.errors import PadsumError
+from padsum.errors import ConfigError, PadsumError
 from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
 from padsum.replication.comparison import LogComparer
 from padsum.replication.environment import Environment
@@ -106,6 +106,10 @@ class Driver(ABC, Generic[EntryT, StateT]):
     async def _collect_evidence(self, since: float) -> Evidence: ...
 
     @abstractmethod
+    def _follow_roster(self) -> None:
+        """Pass the latest roster to `PeerSet.set_coordinators`, if it has changed."""
+
+    @abstractmethod
     def _get_lineage(self) -> Lineage: ...
 
     @abstractmethod
@@ -143,6 +147,12 @@ class Driver(ABC, Generic[EntryT, StateT]):
 
     def _poll_machine(self) -> None:
         machine, peers, store = self._machine, self._peers, self._store
+        if (successor := peers.locations.successor) is not None:
+            raise ConfigError(
+                f"{self._config.name} has moved to {successor.address} and runs there, so this machine is no longer "
+                "used; to return to it, run `padsum move-coordinator` with its address"
+            )
+        self._follow_roster()
         self._link_probe.poll()
         reports, comparer, lineage = peers.get_reports(), self._comparer, self._get_lineage()
         comparer.compare_reports(reports, machine.view.own.generation)
@@ -394,4 +404,5 @@ class Driver(ABC, Generic[EntryT, StateT]):
             faults=tuple(self._faults.faults.values()),
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
-        return Heartbeat(report, next(self._heartbeat_sequence), store.uncommitted_prunes, status)
+        locations = self._peers.locations.by_id
+        return Heartbeat(report, next(self._heartbeat_sequence), store.uncommitted_prunes, status, locations)

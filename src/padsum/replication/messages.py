@@ -120,6 +120,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     forked_positions: tuple[LogPosition, ...] = ()
     # The replicas that are no voters, after the last committed entry and after each later one.
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
+    # Ascending: each number of replicas that applies after one of those entries. Empty: that of the roster.
+    replica_counts: tuple[int, ...] = ()
     # The first and last index of the log's last damaged segment, until a peer has repaired it.
     damaged_range: tuple[int, int] = (0, 0)
     # The hash of that last entry, once it is known.
@@ -208,8 +210,13 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.incarnation, self.local.lineage.last_model_entry.position
 
     @property
+    def is_member(self) -> bool:
+        """Whether its own log counts it among the replicas. Another one only copies the log."""
+        return not self.local.replica_counts or self.replica_id < self.local.replica_counts[-1]
+
+    @property
     def is_voter(self) -> bool:
-        return self.generation is not None and self.replica_id not in self.local.excluded_id_sets[0]
+        return self.generation is not None and self.is_member and self.replica_id not in self.local.excluded_id_sets[0]
 
 
 class ReplicaHealthReport(Struct, frozen=True, kw_only=True):
@@ -272,6 +279,14 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     undialable_ids: tuple[int, ...] = ()
 
 
+class Location(Struct, frozen=True, array_like=True):
+    """Where a process of a replica runs, by its own node.toml."""
+
+    move_count: int
+    address: str
+    etcd_peer_address: str
+
+
 class Heartbeat(Request, frozen=True):
     """Also the reply to a Heartbeat or an Append. `sequence` orders those of one process."""
 
@@ -280,6 +295,8 @@ class Heartbeat(Request, frozen=True):
     # By series: the sender's prunes ahead of its committed state.
     released_indexes: dict[str, int]
     status: ReplicaStatus
+    # By replica ID: the location with the highest `move_count` that the sender has heard of, including its own.
+    locations: dict[int, Location] = {}
 
 
 class Append(Request, Generic[EntryT], frozen=True):
@@ -379,6 +396,7 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     unverified_reason: str | None = None
     # Set in the reply to an operator.
     wall_time: float | None = None
+    roster_version: int = 0
 
     @property
     def own_replica(self) -> ReplicaStatus:

@@ -9,10 +9,13 @@ from functools import partial
 from typing import TypeVar, cast
 
 from padsum.clock import get_monotonic_time
+from padsum.config.address import Address
+from padsum.config.endpoints import CoordinatorList, build_coordinator_list
 from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import DiskStalledError, ReplicationError
+from padsum.replication.locations import LocationTable
 from padsum.replication.messages import ExchangeFiller, Heartbeat, ReplicaHealthReport, Report
 from padsum.replication.stalls import run_unless_stalled
 from padsum.replication.transfer import Source, fetch_blob
@@ -45,15 +48,12 @@ logger = logging.getLogger(__name__)
 
 
 class Peer:
-    """Heartbeats, staged blobs and each direction of a link probe have their own connections, and queues."""
+    """Heartbeats, staged blobs, queries and each direction of a link probe have their own connections, and queues."""
 
-    def __init__(
-        self, replica_id: int, control: RpcClient, transfer: RpcClient, staging: RpcClient, *probes: RpcClient
-    ) -> None:
+    def __init__(self, replica_id: int, create_client: Callable[[], RpcClient]) -> None:
         self.replica_id = replica_id
-        self.control = control
-        self.transfer, self.staging = transfer, staging
-        self.probes = probes
+        self.clients = [create_client() for _ in range(6)]
+        self.control, self.transfer, self.staging, self.queries, *self.probes = self.clients
         self.heard_at = get_monotonic_time()
         self.is_suspected = False
         self.suspect_timeout_s = MIN_FAILURE_TIMEOUT_S
@@ -114,7 +114,10 @@ class _PromptSource:
 
 
 class PeerSet:
-    """Calls `on_change` after each failure and tick, and after a heartbeat with news for the machine."""
+    """Calls `on_change` after each failure and tick, and after a heartbeat with news for the machine.
+
+    `addresses` has the peers of the latest roster, and `by_id` also keeps those of earlier ones.
+    """
 
     def __init__(
         self,
@@ -133,11 +136,29 @@ class PeerSet:
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
         self._tick_at, self._total_stall_s = get_monotonic_time(), 0.0
-        context = environment.create_client_context(config.credentials)
-        for peer in config.peers:
-            if (peer_id := peer.coordinator_id) != config.coordinator_id:
-                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(5))
-                self.by_id[peer_id] = Peer(peer_id, *clients)
+        self._context = environment.create_client_context(config.credentials)
+        self.locations = LocationTable(config)
+        self.addresses: dict[int, Address] = {}
+        # For the application's requests to the peers.
+        self.query_clients: dict[int, RpcClient] = {}
+        self.coordinators = build_coordinator_list(config, config.roster)
+        self._update_addresses()
+
+    def set_coordinators(self, coordinators: CoordinatorList) -> None:
+        self.coordinators = coordinators
+        self._update_addresses()
+
+    def _update_addresses(self) -> None:
+        self.addresses = self.locations.get_addresses(self.coordinators)
+        for key, address in self.addresses.items():
+            if key not in self.by_id:
+                self.by_id[key] = Peer(
+                    key, partial(RpcClient, address, self._context, Identity("coordinator", str(key)))
+                )
+            for client in self.by_id[key].clients:
+                client.set_address(address)
+        self.query_clients.clear()
+        self.query_clients.update({key: self.by_id[key].queries for key in self.addresses})
 
     def get_live_peers(self) -> list[Peer]:
         peers = [peer for peer in self.by_id.values() if peer.replica_id in self.heartbeats and not peer.is_down]
@@ -215,6 +236,12 @@ class PeerSet:
     def receive_heartbeat(self, peer_id: int, heartbeat: Heartbeat) -> None:
         if heartbeat.report.replica_id != peer_id:
             raise ReplicationError(f"coordinator-{peer_id} sent replica_id={heartbeat.report.replica_id}")
+        if self.locations.is_replaced(peer_id, heartbeat.locations):
+            # The reply tells the sender of its successor.
+            return
+        if self.locations.merge_locations(peer_id, heartbeat.locations):
+            self._update_addresses()
+            self._on_change()
         peer, previous = self.by_id[peer_id], self.heartbeats.get(peer_id, heartbeat)
         is_repeated = _get_news(previous) == _get_news(heartbeat) and peer in self.get_live_peers()
         if has_restarted := previous.status.incarnation != heartbeat.status.incarnation:
@@ -265,18 +292,25 @@ class PeerSet:
     async def run(self, build_heartbeat: Callable[[], Heartbeat]) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                for peer in self.by_id.values():
-                    tasks.create_task(self._exchange_heartbeats(peer, build_heartbeat))
-                    tasks.create_task(self._keep_transfer_connection(peer))
+                dialers: dict[int, asyncio.Task[None]] = {}
                 while True:
+                    for key in sorted(dialers.keys() ^ self.addresses.keys()):
+                        if key in dialers:
+                            dialers.pop(key).cancel()
+                        else:
+                            dialers[key] = tasks.create_task(self._dial_peer(self.by_id[key], build_heartbeat))
                     busy_time = self._environment.get_busy_time()
                     await asyncio.sleep(self._environment.tick_s)
                     self.handle_tick(get_monotonic_time(), self._environment.get_busy_time() - busy_time)
         finally:
             for peer in self.by_id.values():
-                peer.control.close()
-                peer.transfer.close()
-                peer.staging.close()
+                for client in peer.clients:
+                    client.close()
+
+    async def _dial_peer(self, peer: Peer, build_heartbeat: Callable[[], Heartbeat]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._exchange_heartbeats(peer, build_heartbeat))
+            tasks.create_task(self._keep_transfer_connection(peer))
 
     def _get_listening_time(self) -> float:
         """Return the monotonic time, without a stall that `handle_tick` has not yet added to `heard_at`."""

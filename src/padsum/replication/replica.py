@@ -9,6 +9,7 @@ from functools import partial, reduce
 from typing import Any
 
 from padsum.clock import get_monotonic_time
+from padsum.config.address import Address
 from padsum.errors import PadsumError
 from padsum.replication import scrubber
 from padsum.replication.driver import Driver
@@ -19,7 +20,9 @@ from padsum.replication.machine.effects import EndTerm
 from padsum.replication.messages import (
     AddEtcdLearner,
     Append,
+    Degradation,
     ExchangeFiller,
+    Fault,
     FetchRequest,
     Heartbeat,
     PromoteEtcdLearner,
@@ -37,7 +40,7 @@ from padsum.replication.transfer import serve_fetch
 from padsum.replication.unconfirmed import find_reinstatable_records
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
-from padsum.transport.rpc import NotLeaderError, serve_requests
+from padsum.transport.rpc import NotLeaderError, RpcClient, serve_requests
 
 REPAIR_TIMEOUT_S = 5.0
 CONFIRMATION_TIMEOUT_S = 2.0
@@ -66,6 +69,15 @@ class Replica(Driver[EntryT, StateT]):
     @property
     def leader_id(self) -> int | None:
         return self._machine.view.own.leader_id
+
+    @property
+    def peer_addresses(self) -> Mapping[int, Address]:
+        return self._peers.addresses
+
+    @property
+    def peer_clients(self) -> Mapping[int, RpcClient]:
+        """For requests of the application. The mapping changes with the roster."""
+        return self._peers.query_clients
 
     @property
     def is_link_slow(self) -> bool:
@@ -190,6 +202,7 @@ class Replica(Driver[EntryT, StateT]):
             replicas=tuple(statuses.values()),
             recovery_term=view.own.local.lineage.recovery.term,
             is_forcing=view.own.may_force or is_unrecorded,
+            roster_version=self._peers.coordinators.roster_version,
         )
 
     async def serve_peer(
@@ -297,7 +310,11 @@ class Replica(Driver[EntryT, StateT]):
         head_index = leader.head.index if leader is not None and leader.head.index else None
         self._lag_meter.handle_tick(self.state.index, head_index, tick_s)
         own, others = self._measure_health(), peers.get_health()
-        tracker.observe_faults(find_faults(own, others, self.min_client_count, peers.failure_timeout_s), tick_s)
+        findings = list(find_faults(own, others, self.min_client_count, peers.failure_timeout_s))
+        if new_address := peers.locations.find_pending_move(peers.coordinators):
+            detail = f"it has moved to {new_address}, where it has not been started"
+            findings.insert(0, (Degradation.ROUTE, Fault("route", detail)))
+        tracker.observe_faults(findings, tick_s)
         for cause, fault in tracker.faults.items():
             if cause not in previous_faults:
                 logger.warning("this coordinator has a fault with cause=%s: %s", cause, fault.detail)

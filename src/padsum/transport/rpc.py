@@ -115,6 +115,12 @@ class RpcClient:
         except _DECODE_ERRORS as error:
             raise RemoteError(f"malformed reply from {self.peer}: {error}") from None
 
+    def set_address(self, address: Address) -> None:
+        """Calls in progress at another address fail."""
+        if address != self.address:
+            self.address = address
+            self.close()
+
     def close(self) -> None:
         if self._connection is not None:
             self._connection.abort()

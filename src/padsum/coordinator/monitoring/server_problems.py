@@ -54,7 +54,7 @@ def find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
             item.coordinator_id for item in replicas.values() if replica.coordinator_id in item.undialable_ids
         ]:
             summary = f"{name} runs, but {format_ids('coordinator', dialer_ids)} cannot connect to it"
-            detail = "Check its firewall, and its address in their node.toml, which they read at a restart."
+            detail = "Check its firewall, and its address in `padsum member list`."
             yield Problem("warning", "coordinator_dial", summary, detail, name)
         if replica.damaged_file_count:
             summary = f"{name}: {replica.damaged_file_count} damaged files await repair"

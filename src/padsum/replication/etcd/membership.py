@@ -50,7 +50,7 @@ class EtcdMembership:
         self._link_probe, self._polled, self._on_change = link_probe, polled, on_change
         self._leader_id: str | None = None
         self._leader_changed_at = 0.0
-        self._urls = {peer.coordinator_id: f"https://{peer.etcd_peer_address}" for peer in config.peers}
+        self._get_url = peers.locations.get_etcd_url
         self._request: tuple[Generation, bool] | None = None
         self._requested = Notifier()
         self._task: asyncio.Task[None] | None = None
@@ -77,9 +77,11 @@ class EtcdMembership:
 
     async def handle_request(self, replica_id: int, request: AddEtcdLearner | PromoteEtcdLearner) -> object:
         """The leader's side of `_join_cluster`. `client` fails once this generation's member has ended."""
-        own, client, url = self._machine.view.own, self._etcd.client, self._urls[replica_id]
+        own, client, url = self._machine.view.own, self._etcd.client, self._get_url(replica_id)
         if not own.is_leader or own.generation_number != request.generation:
             raise EtcdError(f"{self._config.name} does not lead generation={request.generation}")
+        if url is None:
+            raise EtcdError(f"{self._config.name} has not heard from coordinator-{replica_id}")
         if isinstance(request, PromoteEtcdLearner):
             member = next((member for member in await client.list_members() if member.peer_url == url), None)
             if member is None:
@@ -177,7 +179,8 @@ class EtcdMembership:
             try:
                 if is_bootstrap:
                     name, is_bootstrap = self._create_name(), False
-                    await etcd.start(name, {name: self._urls[own.replica_id]}, is_bootstrap=True)
+                    url = f"https://{self._peers.locations.own.etcd_peer_address}"
+                    await etcd.start(name, {name: url}, is_bootstrap=True)
                 elif own.is_leader and etcd.is_running:
                     interval_s = QUORUM_CHECK_INTERVAL_S
                     failure_count = 0 if await self._may_have_quorum() else failure_count + 1
@@ -217,13 +220,13 @@ class EtcdMembership:
         if not ended_ids:
             return True
         voter_urls = {member.peer_url for member in await self._etcd.client.list_members() if not member.is_learner}
-        return len(voter_urls.difference(map(self._urls.get, ended_ids))) >= get_majority(len(voter_urls))
+        return len(voter_urls.difference(map(self._get_url, ended_ids))) >= get_majority(len(voter_urls))
 
     async def _remove_obsolete_members(self, replaced_url: str) -> bool:
         """Return True instead while another learner joins. It would exit if the members changed during its start."""
         view, client = self._machine.view, self._etcd.client
-        running_urls = {self._urls[report.replica_id] for report in view.reports if report.local.is_etcd_running}
-        live_urls = {self._urls[report.replica_id] for report in view.reports}
+        running_urls = {self._get_url(report.replica_id) for report in view.reports if report.local.is_etcd_running}
+        live_urls = {self._get_url(report.replica_id) for report in view.reports}
         members = await client.list_members()
         for member in members:
             timeout_s = self._learner_timeout_s if member.peer_url in running_urls else view.failure_timeout_s
