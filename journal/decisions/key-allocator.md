@@ -11,7 +11,7 @@ Stopping the small job meanwhile makes its gaps as long, and wastes the links th
 | Overload | Progressive filling over links and groups finds the jobs above their share. Only those use fair queueing | Deadlines for all: the largest demand takes most |
 | Shares | Virtual time in key bytes per weight. A reservation is the fraction of its round that the later job's finish time has earned it | Token buckets at computed rates: they idle whenever a rate or a cost is misjudged, and ignore initial stock |
 | Unused shares | Gaps in virtual time that no round spans are closed | A floor at the system's virtual time: jobs on slow links would all be lifted to that of a job on fast ones, and lose their weights |
-| Reserving before a round is due | No | Rounds would open at the start of their interval, but the held key could fill a device's small store for a whole interval |
+| Reserving before a round is due | At first no, since the held key could fill a small store. Now [yes](paced-accumulation.md) | |
 | Reserving during training | Yes, until the key is complete. Others then take one round, and it accumulates again | Only when key alone blocks: in `large_beside_small` the large job then claimed the share of its training time at once, and the small job's longest gap was 43 s, against 11 s |
 | Surplus | Each paced round may grow by the factor that would bring all jobs to 70% of the rate | The remainder for each: all would spend the same remainder |
 
@@ -63,10 +63,6 @@ A prototype, which is not in this release, keeps spares for one failed holder in
 
 The short gaps go with 94% of the key used instead of 98%. Lending gains nothing on equal links, and no test fails without it.
 
-## Open fault: starvation on uneven links
-
-In `job_mixes.py --sigma 0.6 consortium` the largest job saves no round in 480 s, while the unpaced jobs get 92,000 updates/h. It is above its share there, but not entitled to nothing.
-Its proposal always contains some link that is about 100 s from ready, so it keeps lending the key of the other links.
-A prototype ends the lending one period after the reservation began. The job then has a round in two of its four intervals, and the total falls from 137,274 to 123,434.
+These rules starved the largest job on uneven links; [paced-accumulation.md](paced-accumulation.md) has the changes.
 
 **A new job** inherits only another job's failures. With all measurements it would have taken the cycle and the pad size of a job with another interval and model.

@@ -115,6 +115,49 @@ def test_large_paced_job_with_ample_time_stops_no_unpaced_one():
     assert get_longest_gap(simulation, "small") < 8
 
 
+def test_large_paced_round_opens_early_enough_for_a_repetition_and_stops_no_unpaced_job():
+    paced = create_job("paced", 20, interval_s=60)
+    simulation = simulate([paced, create_job("other", 3, interval_s=10), create_job("small", 0.5)], 240)
+
+    assert count_rounds_by_interval(simulation, paced) == [1] * 4
+    assert max(item.opened_at % 60 for item in list_rounds(simulation, "paced", 120)) < 20
+    assert get_longest_gap(simulation, "small") < 10
+
+
+def test_key_for_a_later_interval_leaves_room_in_a_small_store():
+    """The links hold 12 s of key, and the paced rounds take more than that together."""
+    paced = [create_job(str(index), 4, interval_s=40) for index in range(4)]
+    simulation = simulate([*paced, create_job("small", 2)], 160, lifetime_s=42)
+
+    assert [count_rounds_by_interval(simulation, job) for job in paced] == [[1] * 4] * 4
+    assert sum(item.drawn_bytes for item in simulation.rounds) > 0.93 * 160 * TOTAL_RATE
+
+
+@pytest.mark.parametrize("sigma", [0.4, 0.6])
+def test_large_paced_job_is_on_time_on_very_uneven_links(sigma):
+    large = create_job("large", 14, interval_s=60)
+    paced = [create_job(str(index), 1.5, interval_s=15) for index in range(3)]
+    rates = create_rates(HOSPITAL_COUNT, sigma)
+    simulation = simulate([large, *paced, create_job("small", 0.5)], 180, rates, outages=Outages(0.03, 8))
+
+    assert count_rounds_by_interval(simulation, large) == [1] * 3
+
+
+@pytest.mark.parametrize(("key_s", "expected_spare_count"), [(0.2, 2), (2, 4)])
+def test_paced_round_keeps_more_spares_after_a_quiet_time_if_it_cannot_be_repeated(key_s, expected_spare_count):
+    jobs = [create_job("paced", key_s, interval_s=2), create_job("unpaced", 2)]
+    simulation = simulate(jobs, 90, create_rates(32))
+
+    assert list_rounds(simulation, "paced")[-1].layout.spare_count == expected_spare_count
+
+
+def test_paced_job_that_barely_fits_does_without_that_margin():
+    paced = create_job("paced", 2.75, interval_s=3)
+    simulation = simulate([paced], 240)
+
+    assert count_rounds_by_interval(simulation, paced)[-30:] == [1] * 30
+
+
 def test_paced_job_accumulates_its_key_while_its_hospitals_train():
     paced = create_job("paced", 12, interval_s=30, training_s=20)
     simulation = simulate([paced, create_job("small", 1)], 60)

@@ -18,9 +18,12 @@ from padsum.scheduling.reservations import KeyPools, Reservation
 from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.shares import compute_served_fractions
 
-# A paced job leaves later priorities half of the links' rate while it accumulates, if its key is then still complete
-# within this part of the interval. The rest is for a change of leader and for the repetition of a lost round.
+# A paced job's key is complete within this part of its interval, or twice that after a start or a late round. The rest
+# is for a change of leader and for the repetition of a lost round.
 ACCUMULATION_FRACTION = 0.25
+# Jobs that get less than this part of the links' rate may borrow the key that a paced round does not need before the
+# last ACCUMULATION_FRACTION of its interval.
+MIN_RATE_FRACTION = 0.1
 
 
 class Priority(IntEnum):
@@ -51,8 +54,8 @@ class _Job:
         return 0.0 if demand is None else demand.total_bytes / self.weight
 
     def get_rank(self, now: float) -> tuple[Priority, float, float, str]:
-        deadline = self.scheduler.grid.get_end(now) if self.priority is Priority.WITHIN_SHARE else math.inf
-        return self.priority, deadline, self.virtual_time, self.job_id
+        deadline = self.scheduler.grid.get_end(max(now, self.scheduler.due_at))
+        return self.priority, deadline if self.priority is Priority.WITHIN_SHARE else 0, self.virtual_time, self.job_id
 
 
 class KeyAllocator:
@@ -91,12 +94,12 @@ class KeyAllocator:
     def allocate_key(self, job_id: str, now: float) -> Allocation:
         job = self._jobs[job_id]
         others, rank = [other for other in self._jobs.values() if other is not job], job.get_rank(now)
-        earlier = [other for other in others if other.scheduler.reserved_since <= now and other.get_rank(now) < rank]
-        earlier.sort(key=lambda other: other.get_rank(now))
+        paced_load = sum(other.scheduler.get_key_load(now) for other in others if other.is_paced)
+        earlier = sorted((item for item in others if item.get_rank(now) < rank), key=lambda item: item.get_rank(now))
+        weight_fraction = job.weight / sum(item.weight for item in self._jobs.values() if item.priority is job.priority)
+        is_starved = (now - job.scheduler.reserved_since) * weight_fraction * MIN_RATE_FRACTION > job.scheduler.period_s
         reservations = [
-            Reservation(demand, min(fraction, 1.0), other.scheduler.is_blocked_by_key)
-            for other in earlier
-            if (demand := other.scheduler.key_demand) and (fraction := _get_reserved_fraction(other, job, now)) > 0
+            item for other in earlier if (item := _build_reservation(other, job, paced_load, is_starved, now))
         ]
         return Allocation(
             reservations,
@@ -152,24 +155,49 @@ class KeyAllocator:
         supply, loads = np.append(network.supply, network.group_rates), []
         for job, demand in demands.items():
             indexes, debit_bytes = pools.list_debits(demand)
-            # The job's next plan does without the links that have failed since its last one.
-            is_live = supply[indexes] > 0
-            loads.append((indexes[is_live], debit_bytes[is_live] / job.scheduler.settings.interval_s))
+            # The job's later rounds skip the links of this one that are slow or have failed.
+            debit_bytes = np.minimum(debit_bytes, supply[indexes] * job.scheduler.period_s)
+            loads.append((indexes[debit_bytes > 0], debit_bytes[debit_bytes > 0] / job.scheduler.settings.interval_s))
         fractions = compute_served_fractions(loads, np.array([job.weight for job in demands]), supply)
         for job, fraction in zip(demands, fractions, strict=True):
             job.priority = Priority.WITHIN_SHARE if fraction >= 1 else Priority.ABOVE_SHARE
         self._shares_due_at = now + scheduler.stock.max_report_age_s
 
 
-def _get_reserved_fraction(job: _Job, later: _Job, now: float) -> float:
+def _build_reservation(job: _Job, later: _Job, paced_load: float, is_starved: bool, now: float) -> Reservation | None:
     """Return the part of its next round's key that `job` may keep from `later`."""
-    if job.priority is later.priority and job.priority is not Priority.WITHIN_SHARE:
-        # The reservation grows as the later job takes key, so both get their shares without a gap.
-        return (later.virtual_time + later.virtual_cost - job.virtual_time) / job.virtual_cost
     scheduler = job.scheduler
-    if job.priority is Priority.WITHIN_SHARE and later.priority is not Priority.WITHIN_SHARE:
-        accumulation_s = 2 * scheduler.period_s
-        due_at = scheduler.due_at + ACCUMULATION_FRACTION * scheduler.settings.interval_s
-        if now < scheduler.reserved_since + accumulation_s <= due_at:
-            return (now - scheduler.reserved_since) / accumulation_s
-    return 1.0
+    if scheduler.key_demand is None:
+        return None
+    is_due, complete_at, needed_at = scheduler.reserved_since <= now, now, now
+    if job.priority < later.priority:
+        starts_at, complete_at, needed_at = _schedule_accumulation(job, paced_load)
+        fraction = (now - starts_at) / (complete_at - starts_at) if starts_at < complete_at else 1.0
+    elif not is_due:
+        return None
+    elif job.priority is not Priority.WITHIN_SHARE:
+        # The reservation grows as the later job takes key, so both get their shares without a gap.
+        fraction = (later.virtual_time + later.virtual_cost - job.virtual_time) / job.virtual_cost
+    else:
+        fraction = 1.0
+    if fraction <= 0:
+        return None
+    # The proposal changes with the stock, and each one may contain a slow link. Lending must end nevertheless.
+    max_lending_s = max(complete_at, scheduler.reserved_since + scheduler.period_s, now) - now
+    min_lending_s = max(needed_at - now, 0) * is_starved
+    return Reservation(
+        scheduler.key_demand, min(fraction, 1.0), is_due, scheduler.is_blocked_by_key, min_lending_s, max_lending_s
+    )
+
+
+def _schedule_accumulation(job: _Job, paced_load: float) -> tuple[float, float, float]:
+    """Return when a paced job's reservation starts to grow, when it is complete, and when it is needed at the latest.
+
+    All of them together grow at the rate that leaves later priorities half of what `paced_load` leaves. They follow
+    the intervals, so a new leader keeps the key that its predecessor has accumulated.
+    """
+    grid = job.scheduler.grid
+    due_at, lead_s = grid.get_start(max(job.scheduler.due_at, grid.origin)), ACCUMULATION_FRACTION * grid.interval_s
+    duration_s = grid.interval_s * min(2 * paced_load / (1 + paced_load), 1)
+    starts_at = max(due_at + min(lead_s - duration_s, 0), job.opened_at, grid.origin)
+    return starts_at, min(starts_at + duration_s, due_at + 2 * lead_s), due_at + grid.interval_s - lead_s

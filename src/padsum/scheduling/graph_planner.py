@@ -37,7 +37,12 @@ class GraphPlanner:
             del self._exclusion_counts[hospital_id]
 
     def propose_round(
-        self, network: Network, sizer: PadSizer, min_period_s: float, coverage: Coverage, spare_period_s: float = 0.0
+        self,
+        network: Network,
+        sizer: PadSizer,
+        min_period_s: float,
+        coverage: Coverage,
+        free_period_s: float | None = None,
     ) -> Proposal:
         """The capacity groups only delay the round that the links allow."""
         proposal = self._propose_on_links(network, sizer)

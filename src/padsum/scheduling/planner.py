@@ -64,12 +64,17 @@ class Proposal:
 
 class Planner(Protocol):
     def propose_round(
-        self, network: Network, sizer: PadSizer, min_period_s: float, coverage: Coverage, spare_period_s: float = 0.0
+        self,
+        network: Network,
+        sizer: PadSizer,
+        min_period_s: float,
+        coverage: Coverage,
+        free_period_s: float | None = None,
     ) -> Proposal:
         """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS.
 
         The hospitals and the pacing allow a round every `min_period_s`, so one that key allows more often is no better.
-        Extra spares may raise its period up to `spare_period_s`.
+        Of a paced round's period, other jobs want all but `free_period_s`. Extra spares may raise it up to that.
         """
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...

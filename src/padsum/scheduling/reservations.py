@@ -39,12 +39,17 @@ class KeyDemand:
 class Reservation:
     """A job may keep `fraction` of its `demand` from the job that plans.
 
-    Unless it `is_ready`, its round also waits for the hospitals' updates.
+    Unless it `is_due`, it leaves half of each pool's capacity to others. Unless it `is_ready`, its round also waits for
+    the hospitals' updates. It lends what a pool generates again before its slowest pool has the key, or within
+    `max_lending_s` if that is sooner, but always what it generates within `min_lending_s`.
     """
 
     demand: KeyDemand
-    fraction: float = 1.0
-    is_ready: bool = True
+    fraction: float
+    is_due: bool
+    is_ready: bool
+    min_lending_s: float
+    max_lending_s: float
 
 
 class KeyPools:
@@ -55,7 +60,7 @@ class KeyPools:
         self.rates = np.append(network.rates, network.group_rates)
         self.reserved_bytes = np.zeros_like(self.stock_bytes)
         self._network = network
-        capacity_bytes = np.append(network.capacity_bytes, np.full(len(network.group_rates), np.inf))
+        capacity_bytes = np.append(network.capacity_bytes, network.group_rates * network.group_lifetime_s)
         self._capacity_bytes = np.maximum(capacity_bytes, self.stock_bytes)
         # What the reservations will take, including the key that is generated before their rounds open.
         self._claimed_bytes = np.zeros_like(self.stock_bytes)
@@ -102,16 +107,18 @@ class KeyPools:
         )
 
     def _add_reservation(self, reservation: Reservation) -> None:
-        """Keep only what a pool cannot generate again before the reservation's slowest pool has its key."""
         indexes, debit_bytes = self.list_debits(reservation.demand)
         delay_s = self._compute_delays(indexes, debit_bytes).max(initial=0)
-        if not delay_s and not reservation.is_ready:
+        if not delay_s and reservation.is_due and not reservation.is_ready:
             # Key that merely waits for a slow trainer could fill a small key store, and so stop all other jobs.
             return
         earlier_bytes, share_bytes = self.reserved_bytes[indexes], reservation.fraction * debit_bytes
         # What a pool generates beyond its capacity expires.
-        target_bytes = np.minimum(self._claimed_bytes[indexes] + debit_bytes, self._capacity_bytes[indexes])
-        needed_bytes = target_bytes - self.rates[indexes] * delay_s
+        capacity_bytes = self._capacity_bytes[indexes]
+        needed_bytes = np.minimum(self._claimed_bytes[indexes] + debit_bytes, capacity_bytes)
+        needed_bytes -= self.rates[indexes] * max(min(delay_s, reservation.max_lending_s), reservation.min_lending_s)
+        if not reservation.is_due:
+            needed_bytes = np.minimum(needed_bytes, capacity_bytes / 2)
         self.reserved_bytes[indexes] = np.clip(needed_bytes, earlier_bytes, earlier_bytes + share_bytes)
         self._claimed_bytes[indexes] += share_bytes
 
