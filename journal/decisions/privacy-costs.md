@@ -87,5 +87,5 @@ A recovery costs a restarted site at most one job's budget, of the 8.6 that a li
 
 ## Left for later
 
-- A budget per patient can add each job's imports to `JobAccount`.
+- A budget per patient can add each job's imports to `JobAccount`. It now [does](patient-budgets.md).
 - A new job closes all open ones in the fold, and a site reports its remaining budget without other jobs' reservations. Both assume one job at a time.

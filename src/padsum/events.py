@@ -145,14 +145,16 @@ class JobDataReceived(BaseEvent, frozen=True):
 
 
 class JobAdmitted(BaseEvent, frozen=True):
-    """Precedes a process's first charge for the job, and its first under a higher `budget`.
+    """Precedes a process's first charge for the job, and its first under a higher `budget` or another `revision`.
 
-    Amounts are in the privacy ledger's unit. `lifetime_limit` is None if the site sets none.
+    Amounts are in the privacy ledger's unit. `lifetime_limit` is None if the site sets none. `revision` is that of the
+    import among whose patients the job selects, and is empty if it counts for every patient.
     """
 
     job_id: str
     budget: float
     lifetime_limit: float | None
+    revision: str = ""
 
 
 class UploadCharged(BaseEvent, frozen=True):

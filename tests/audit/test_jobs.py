@@ -149,6 +149,7 @@ RESTART = events.NodeStarted("hospital-4")
         [events.JobAdmitted("c", 6, 10), events.UploadCharged(SLOW_JOB_ID, "test", 4)],
         [events.AccountClosed(SLOW_JOB_ID, 3), events.JobAdmitted("c", 7, 10)],
         [events.JobAdmitted("c", 100, None)],
+        [events.JobAdmitted("c", 6, 10, "first"), events.JobAdmitted("d", 6, 10, "second")],
         # The first upload is in no list, so a ledger that is restored from the log rightly lacks it.
         [events.UploadCharged(SLOW_JOB_ID, "train", 1), RESTART, events.JobAdmitted(SLOW_JOB_ID, 4, 10)] * 2,
     ],
@@ -163,6 +164,7 @@ def test_budgets_within_their_limits(history, later_events):
     ("later_events", "pattern"),
     [
         ([events.JobAdmitted("c", 7, 10)], "may cost 11, above lifetime_limit=10"),
+        ([events.JobAdmitted("c", 3, 10, "first"), events.JobAdmitted("d", 4, 10, "first")], "may cost 11, above"),
         ([RESTART, events.JobAdmitted("c", 8, 10)], "may cost 11, above lifetime_limit=10"),
         ([events.UploadCharged(SLOW_JOB_ID, "train", 1.5)], "charged 4.5 .* above its budget=4"),
         ([events.UploadCharged("c", "train", 1)], "without admitting it"),

@@ -221,6 +221,25 @@ async def test_budget_check_covers_only_the_cohort_and_counts_queued_jobs():
     assert memory_log.state.index == index
 
 
+async def test_budget_check_follows_each_data_set_with_stable_patient_ids():
+    async with run_term(MemoryLog(), max_active_jobs=1) as control:
+        fields = {
+            "backbone": "test",
+            "feature_count": 8,
+            "labels": ("mass",),
+            "trainer": "builtin",
+            "parameter_count": 100,
+        }
+        budget = (await start_job(control)).progress.budget
+        report = BudgetReport(0.0, dataset_costs={"adults": 1.5 * budget, "children": 1.5 * budget})
+        control.term.leader.sessions.budgets.update(dict.fromkeys(range(HOSPITAL_COUNT), report))
+        await start_job(control, dataset="adults", **fields)
+        for refused_fields in ({"dataset": "adults", **fields}, fields, {"dataset": "children"}):
+            with pytest.raises(ConfigError, match="lifetime_epsilon"):
+                await start_job(control, **refused_fields)
+        await start_job(control, dataset="children", **fields)
+
+
 async def test_concurrent_starts_do_not_share_one_budget():
     async with run_term(MemoryLog()) as control:
         models = [await create_job(control) for _ in range(3)]

@@ -45,3 +45,16 @@ def test_acceptance_charges_an_upload_that_can_still_be_listed():
     reconnect_hospital(script, 0, "")
     assert script.hosts[0].job_costs["0"].costs == {"train": 1.0}
     assert not script.get_bodies(log.RoundClosed)
+
+
+def test_costs_name_each_selection_from_its_first_upload_on():
+    script = Script(max_active_rounds=1)
+    reconnect_hospital(script, 0, "a.1")
+    script.run_until(lambda: script.state.job.import_ids.get(0))
+    script.delay_messages(Acknowledge)
+    script.hosts[0].import_id = "a.2"
+    job = script.leader.jobs["0"]
+    script.run_until(lambda: job.get_upload_import_id(0) == "a.2")
+    reconnect_hospital(script, 0, "")
+    assert (script.hosts[0].job_costs["0"].import_ids, script.state.job.import_ids[0]) == (("a.1", "a.2"), ("a.1",))
+    assert reconnect_hospital(script, 1, "a").import_ids == ("a",)

@@ -25,8 +25,12 @@ class CostLog:
         self.costs = self.costs.end_jobs(self.costs.jobs, "closed").add_job(model.job_id)
         return model
 
-    def close_round(self, model, participant_ids=(0, 1), encoding=b""):
+    def close_round(self, model, participant_ids=(0, 1), encoding=b"", import_id=None):
+        """`import_id` is that of hospital 0."""
         self.costs = self.costs.add_round(model.get_round_cost(encoding), participant_ids)
+        if import_id is not None:
+            import_ids = {*self.costs.jobs[model.job_id].import_ids.get(0, ()), import_id}
+            self.costs = self.costs.add_imports(model.job_id, {0: tuple(import_ids)})
 
     def save_round(self, model, participant_ids=(0, 1), closed_count=1):
         """The first `closed_count - 1` rounds are abandoned."""

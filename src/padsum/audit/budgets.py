@@ -15,6 +15,7 @@ class _Account:
 
     budget: float | None = None
     closed_cost: float | None = None
+    revisions: set[str] = field(default_factory=set)  # Those of its admissions.
     costs: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     # The part of `costs` for uploads that a closed list includes. The others have revealed nothing.
     revealed_costs: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
@@ -22,6 +23,9 @@ class _Account:
     @property
     def committed_cost(self) -> float:
         return max([self.budget or 0.0, *self.costs.values()]) if self.closed_cost is None else self.closed_cost
+
+    def counts_for(self, revision: str) -> bool:
+        return not self.revisions.isdisjoint(("", revision))
 
 
 def _exceeds(cost: float, limit: float) -> bool:
@@ -46,7 +50,9 @@ class BudgetChecker:
     def handle_admission(self, event: events.JobAdmitted) -> None:
         account = self._accounts[event.job_id]
         account.budget = max(event.budget, account.budget or 0.0)
-        total_cost = sum(item.committed_cost for item in self._accounts.values())
+        account.revisions.add(event.revision)
+        # Only the site knows whether the jobs on other imports have read the same patients.
+        total_cost = sum(item.committed_cost for item in self._accounts.values() if item.counts_for(event.revision))
         if event.lifetime_limit is not None and _exceeds(total_cost, event.lifetime_limit):
             self._report(
                 f"admitted job_id={event.job_id}, with which its jobs may cost {total_cost:.6g}, "

@@ -9,11 +9,13 @@ from padsum.formatting import format_ids
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import describe_lifetime_shortage
+from padsum.learning.privacy.lifetime import can_select_patients
 from padsum.learning.progress import JobProgress
 from padsum.masking.layout import choose_round_field
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS, Policy
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobSchedule
+from padsum.protocol.messages import BudgetReport
 from padsum.scheduling.settings import RoundSettings
 
 MAX_LISTED_HOSPITAL_COUNT = 20
@@ -83,12 +85,13 @@ class Admission:
         """Each member has reserved `reserved_cost` for this job already."""
         state, sessions = self._leader.state, self._leader.sessions
         cohort_ids = select_cohort(progress.job, sessions.roster.hospital_ids)
-        costs = {
-            key: sessions.budgets[key].remaining_cost + reserved_cost for key in cohort_ids & sessions.budgets.keys()
-        }
+        budgets = {key: sessions.budgets[key] for key in cohort_ids & sessions.budgets.keys()}
+        costs = {key: _get_remaining_cost(budget, progress.job) + reserved_cost for key, budget in budgets.items()}
         for other in self._list_jobs():
             job = state.get_job(other.job_id)
             for key in () if other.job_id == progress.job_id else select_cohort(other.job, costs.keys()):
+                if _have_separate_budgets(budgets[key], progress.job, other.job):
+                    continue
                 if (job.status == "queued" or other.job_id in self._starting_jobs) and other.budget <= costs[key]:
                     costs[key] -= other.budget
                 elif job.is_finished and not reserved_cost and state.privacy_costs.is_open(other.job_id):
@@ -101,6 +104,18 @@ class Admission:
         if len(cohort_ids) - len(short_ids) < self._policy.min_participants:
             raise ConfigError(message)
         return [message]
+
+
+def _is_charged_per_patient(budget: BudgetReport, job: JobSpec) -> bool:
+    return can_select_patients(job) and job.dataset in budget.dataset_costs
+
+
+def _get_remaining_cost(budget: BudgetReport, job: JobSpec) -> float:
+    return budget.dataset_costs[job.dataset] if _is_charged_per_patient(budget, job) else budget.remaining_cost
+
+
+def _have_separate_budgets(budget: BudgetReport, job: JobSpec, other: JobSpec) -> bool:
+    return job.dataset != other.dataset and all(_is_charged_per_patient(budget, item) for item in (job, other))
 
 
 def select_cohort(job: JobSpec, roster_ids: Set[int]) -> Set[int]:

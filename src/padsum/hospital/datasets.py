@@ -10,6 +10,7 @@ from padsum.datasets.dataset import Dataset, load_dataset, read_manifest
 from padsum.errors import PadsumError
 from padsum.learning.job import DEFAULT_DATASET_NAME, describe_dataset
 from padsum.learning.plugins.messages import pin_files
+from padsum.learning.privacy.lifetime import get_import_scope
 from padsum.learning.site import LearningSite
 from padsum.tasks import wait_for_event
 
@@ -66,6 +67,9 @@ class DatasetCatalog:
         loaded = {name: directory for name, directory in self._directories.items() if directory in datasets}
         site.budget.ledger.name_datasets(loaded)
         site.datasets = {name: datasets[directory] for name, directory in loaded.items()}
+        site.budget.dataset_scopes = {
+            name: get_import_scope(item.patient_secret_id, item.revision) for name, item in site.datasets.items()
+        }
         site.unavailable_datasets = self._directories.keys() - loaded.keys()
         self._handle_change()
 

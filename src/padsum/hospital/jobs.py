@@ -89,7 +89,7 @@ class HospitalJobs:
 
     def get_import_id(self, job: Model | JobOffer) -> str:
         settings = None if self._site is None else read_settings(cast(GlobalModel | JobOffer, job))
-        return "" if settings is None else self._learning.get_import_id(settings)
+        return "" if settings is None else self._learning.get_import_id(job.job_id, settings)
 
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         self._learning.budget.synchronize_costs(job_costs)

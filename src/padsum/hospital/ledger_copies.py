@@ -19,7 +19,7 @@ from padsum.config.site import SiteSettings, get_dataset_directories, read_site_
 from padsum.datasets.dataset import LEDGER_DIRECTORY_NAME
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning.job import DEFAULT_DATASET_NAME
-from padsum.learning.privacy.accounts import JobAccount
+from padsum.learning.privacy.accounts import JobAccount, PatientSelection
 from padsum.learning.privacy.ledger import FORMAT_VERSION, LEDGER_NAME, PrivacyLedger, StoredLedger, read_ledger_file
 from padsum.learning.settings import LearningSettings
 from padsum.storage import create_directory, encode_with_checksum, list_directory, path_exists, write_durably
@@ -59,6 +59,7 @@ class _CopyWriter:
                 return
             try:
                 create_directory(self._directory)
+                ledger.selections.copy_selections(ledger.list_selection_ids(), self._directory)
                 write_durably(self._directory / copy.file_name, encode_with_checksum(copy, msgspec.json))
             except OSError as error:
                 raise OSError(error.errno, f"{error.strerror}: {_describe_write_need(self._directory)}") from error
@@ -94,6 +95,7 @@ class _CoveringLedger(PrivacyLedger):
 
     def adopt_copies(self, dataset_directory: Path) -> Collection[int]:
         own, earlier_copies = _read_copies(self._config, directory := dataset_directory / LEDGER_DIRECTORY_NAME)
+        self.selections.add_source(directory)
         for copy in (own, *earlier_copies):
             self.merge_accounts(copy.jobs)
         self._writers.setdefault(dataset_directory, _CopyWriter(directory, own)).copy = own
@@ -105,7 +107,7 @@ class _CoveringLedger(PrivacyLedger):
     def cover_dataset(self, name: str, job_id: str) -> None:
         if (writer := self._named_writers.get(name)) is not None:
             copied, account = writer.copy.jobs.get(job_id, JobAccount()), self.get_account(job_id)
-            if (copied.state, copied.budget) != (account.state, account.budget):
+            if _get_admission(copied) != _get_admission(account):
                 writer.store_accounts(self)
 
     def store_changes(self) -> None:
@@ -138,7 +140,12 @@ def list_copy_directories(config: HospitalConfig) -> list[Path]:
 
 def open_ledger(config: HospitalConfig, includes_dataset: bool = True) -> PrivacyLedger:
     """Return the site's ledger. This writes nothing."""
-    return _CoveringLedger(config) if includes_dataset else PrivacyLedger(*_get_ledger_arguments(config))
+    if includes_dataset:
+        return _CoveringLedger(config)
+    ledger = PrivacyLedger(*_get_ledger_arguments(config))
+    for directory in list_copy_directories(config):
+        ledger.selections.add_source(directory)
+    return ledger
 
 
 def add_former_ids(config: HospitalConfig) -> LearningSettings:
@@ -166,8 +173,12 @@ def _get_ledger_arguments(config: HospitalConfig) -> tuple[Path, Path, set[int]]
     return config.data_directory / LEDGER_NAME, config.bundle_directory / BUNDLE_COPY_NAME, hospital_ids
 
 
-def _list_admissions(accounts: Mapping[str, JobAccount]) -> dict[str, tuple[str, float]]:
-    return {job_id: (account.state, account.budget) for job_id, account in accounts.items() if account.state != "seen"}
+def _get_admission(account: JobAccount) -> tuple[str, float, dict[str, PatientSelection], bool]:
+    return account.state, account.budget, account.selections, account.has_unknown_selection
+
+
+def _list_admissions(accounts: Mapping[str, JobAccount]) -> dict[str, object]:
+    return {job_id: _get_admission(account) for job_id, account in accounts.items() if account.state != "seen"}
 
 
 def _read_copies(config: HospitalConfig, directory: Path) -> tuple[_DatasetCopy, list[_DatasetCopy]]:

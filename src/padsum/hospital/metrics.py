@@ -1,6 +1,7 @@
 """A hospital's status as Prometheus metrics."""
 
 from collections.abc import Callable, Iterator, Mapping
+from operator import attrgetter
 from typing import Any, get_args
 
 from prometheus_client import CollectorRegistry, generate_latest
@@ -16,6 +17,7 @@ _JOB_GAUGES: list[tuple[str, str, Callable[[SiteJob], float | None]]] = [
     ("rounds", "Saved rounds of the job.", lambda job: job.round_count),
     ("planned_rounds", "Rounds after which the job ends.", lambda job: job.settings.rounds),
     ("cohort_size", "Hospitals in the job's cohort.", lambda job: job.cohort_size),
+    ("left_out_patients", "Patients whose budget does not cover the job.", lambda job: job.left_out_count),
     ("epsilon", "Privacy budget spent on the job.", lambda job: job.epsilon),
     (
         "epsilon_limit",
@@ -73,7 +75,7 @@ def _iterate_metrics(status: SiteStatus) -> Iterator[Metric]:
         ("connected", "Whether the site has a session with a leader.", status.leader_id is not None),
         ("problems", "Errors other than those of connections and links.", len(status.problems)),
         ("reserved_epsilon", "Lifetime epsilon with the whole budgets of admitted jobs.", status.reserved_epsilon),
-        ("lifetime_epsilon", "Privacy budget spent on all jobs with privacy.", status.lifetime_epsilon),
+        ("lifetime_epsilon", "The most that a patient has spent on jobs with privacy.", status.lifetime_epsilon),
         ("unprotected_jobs", "Jobs without privacy, after which no epsilon holds.", status.unprotected_job_count),
         ("lifetime_epsilon_limit", "Privacy budget for all jobs.", status.lifetime_epsilon_limit),
     ]
@@ -86,6 +88,11 @@ def _iterate_metrics(status: SiteStatus) -> Iterator[Metric]:
         ("sent_bytes", "Bytes of all messages to the coordinators.", status.sent_bytes),
     ):
         yield CounterMetricFamily(_PREFIX + name, text, count)
+    for name, text, get_count in (
+        ("patients", "Patients of a data set.", attrgetter("patient_count")),
+        ("eligible_patients", "Patients who can still join a job.", attrgetter("eligible_count")),
+    ):
+        yield _create_gauges(name, text, "dataset", {item.dataset: get_count(item) for item in status.dataset_budgets})
     states = {state: state == (status.abstention or "active") for state in ("active", *get_args(Abstention))}
     yield _create_gauges("participation", "1 for the state that the administrator has chosen.", "state", states)
     connections = {item.coordinator_id: item.is_connected for item in status.coordinators}

@@ -1,5 +1,6 @@
 """A hospital's HTTP endpoint on loopback. It serves no record and no model, and changes no decision."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -51,7 +52,8 @@ async def serve_monitoring(
     async def get_metrics(_: web.Request) -> web.Response:
         from padsum.hospital.metrics import encode_metrics
 
-        body = encode_metrics(build_site_status(config, await read_status(), "running"))
+        # In a thread, because its time grows with the number of patients.
+        body = encode_metrics(await asyncio.to_thread(build_site_status, config, await read_status(), "running"))
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
     application, path = web.Application(middlewares=[_check_request]), get_status_path(config)

@@ -16,6 +16,7 @@ from padsum.config.site import (
 from padsum.errors import ConfigError
 from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
 from padsum.hospital.ledger_copies import open_ledger
+from padsum.hospital.patient_budgets import DatasetBudget, PatientBudgets
 from padsum.hospital.sent_log import read_totals
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
@@ -68,6 +69,9 @@ class SiteJob(msgspec.Struct, frozen=True):
     # Only a SiteStatus has these. `epsilon` includes the next uploads, and needs a job with privacy.
     abstention: Abstention | None = None
     epsilon: float | None = None
+    # These need an import with stable patient IDs.
+    patient_count: int | None = None
+    left_out_count: int | None = None
 
     @property
     def name(self) -> str:
@@ -118,7 +122,8 @@ class DaemonStatus(_Versioned, frozen=True):
 class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
     """The epsilons include the ledger's reservation for the next uploads. `abstention` and `job_epsilon` are `job`'s.
 
-    `lifetime_epsilon` covers the jobs with privacy, so it is a guarantee only while `unprotected_job_count` is 0.
+    `lifetime_epsilon` is the highest of any patient. It covers the jobs with privacy, so it is a guarantee only while
+    `unprotected_job_count` is 0.
     """
 
     name: str
@@ -141,6 +146,7 @@ class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
     datasets: tuple[str, ...] = ()
     trainers: tuple[str, ...] = ()
     min_cohort_size: int = 0
+    dataset_budgets: tuple[DatasetBudget, ...] = ()
 
 
 def read_stored_status(config: HospitalConfig) -> DaemonStatus:
@@ -174,13 +180,18 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     totals = read_totals(config.data_directory)
     # A running daemon has taken over the data set's copies.
     ledger = open_ledger(config, includes_dataset=daemon_state != "running")
+    budgets, directories = PatientBudgets(ledger, config.learning), get_dataset_directories(config, settings)
+    spent_cost, committed_cost = budgets.compute_highest_costs()
 
     def complete_job(job: SiteJob) -> SiteJob:
         privacy, cost = job.settings.privacy, ledger.get_account(job.job_id).spent_cost
+        patient_count, left_out_count = budgets.count_job_patients(job.job_id)
         return replace(
             job,
             abstention=find_abstention(consent, settings.require_approval, job.job_id, job.approval_code),
             epsilon=compute_epsilon(cost, privacy.delta) if privacy.enabled else None,
+            patient_count=patient_count,
+            left_out_count=left_out_count,
         )
 
     job, privacy = daemon.job and complete_job(daemon.job), config.learning.privacy
@@ -202,12 +213,13 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         saved_round_id=totals.saved_round_id,
         update_bytes=totals.update_bytes,
         job_epsilon=job.epsilon if job else None,
-        lifetime_epsilon=compute_epsilon(ledger.get_lifetime_cost(), privacy.delta),
+        lifetime_epsilon=compute_epsilon(spent_cost, privacy.delta),
         lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
         unprotected_job_count=len(ledger.list_unprotected_jobs()),
         uncertain_job_ids=tuple(key for key, account in ledger.accounts.items() if account.state == "uncertain"),
-        reserved_epsilon=compute_epsilon(ledger.committed_cost, privacy.delta),
-        datasets=tuple(get_dataset_directories(config, settings)),
+        reserved_epsilon=compute_epsilon(committed_cost, privacy.delta),
+        datasets=tuple(directories),
         trainers=settings.get_trainers(config.learning.trainer),
         min_cohort_size=settings.min_cohort_size,
+        dataset_budgets=budgets.list_dataset_budgets(directories),
     )

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import groupby
 
 from padsum.formatting import format_bytes, format_ids, format_wall_time, replace_control_characters
+from padsum.hospital.patient_budgets import DatasetBudget
 from padsum.hospital.status import SiteJob, SiteStatus
 
 _PARTICIPATION_TEXTS = {
@@ -68,8 +69,18 @@ def _iterate_rows(status: SiteStatus) -> Iterator[tuple[str, str]]:
     yield "Privacy", f"lifetime epsilon {lifetime}"
     for job_id in status.uncertain_job_ids:
         yield "", f"job {job_id} counts at its whole budget; see `padsum site confirm-ledger`"
+    for index, budget in enumerate(status.dataset_budgets):
+        yield "" if index else "Patients", _describe_patients(budget)
     if status.metrics_port:
         yield "Metrics", f"http://127.0.0.1:{status.metrics_port}/metrics"
+
+
+def _describe_patients(budget: DatasetBudget) -> str:
+    counts = f"{budget.eligible_count} of {budget.patient_count} in data set {budget.dataset}"
+    text = f"{counts} can still join a job of epsilon {budget.epsilon:g}"
+    if budget.eligible_count:
+        return text
+    return f"{text}; " + ("import new patients" if budget.has_stable_ids else "see `data import --stable-patient-ids`")
 
 
 def _describe_participation(status: SiteStatus) -> str:
@@ -91,6 +102,8 @@ def _iterate_job_rows(job: SiteJob, activity: str) -> Iterator[tuple[str, str]]:
         budget = f"job epsilon {job.epsilon:.2f} of {job.settings.privacy.epsilon:g}"
     yield f"Job {job.number or ''}", format_job(job)
     yield "", f"{job.status}, round {job.round_count} of {job.settings.rounds}; {budget}"
+    if job.left_out_count:
+        yield "", f"leaves out {job.left_out_count} of {job.patient_count} patients, whose budget does not cover it"
     if not job.is_unfinished:
         return
     yield "", f"data set {job.settings.dataset}; " * job.settings.has_data + f"cohort of {format_cohort(job)}"

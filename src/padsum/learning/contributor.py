@@ -27,9 +27,12 @@ from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.plugins.failures import append_signal
 from padsum.learning.plugins.hosting import HostedPlugin
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_model_influence, compute_training_weight
+from padsum.learning.privacy.lifetime import get_job_scope
 from padsum.learning.privacy.readiness import ReadinessSchedule
+from padsum.learning.privacy.selections import SelectedPatients
 from padsum.learning.progress import RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
+from padsum.learning.selected_rows import compute_on_selection
 from padsum.learning.site import LearningSite, get_feedback_path
 from padsum.learning.trainer import FloatArray, Plugin
 from padsum.learning.upload_noise import UploadNoise
@@ -45,7 +48,7 @@ class Contribution:
     """Exact local values for the task `task_id`. `Contributor.encode` consumes them.
 
     `plugin` is the process that has computed the values, from the job's data set number `dataset_number`.
-    `failure_signal` and `error` are those of `local_work.LocalResult`.
+    `failure_signal` and `error` are those of `local_work.LocalResult`. `selection_id` is empty for all patients.
     """
 
     task_id: str
@@ -58,6 +61,7 @@ class Contribution:
     plugin: HostedPlugin | None = None
     failure_signal: float = field(default=0.0, repr=False)
     error: Exception | None = None
+    selection_id: str = ""
     is_charged: bool = False
     noise_secret: bytes = field(default_factory=partial(secrets.token_bytes, 32), repr=False)
 
@@ -115,12 +119,13 @@ class Contributor:
         trainer = plugin or given_trainer
         if start_round := getattr(trainer, "start_round", None):
             start_round(progress.training_count + 1)
-        if progress.kind == "training" and progress.job.has_feedback:
-            self._synchronize_feedback(model)
         if model.is_release():
             site.statistics.prepare_upload(progress.statistic_key, progress.job_id)
-        self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
-        result = self._compute_result(model, dataset, trainer)
+        patients = self._budget.reserve_round(progress, 1 + self._is_upload_pending(model), dataset)
+        selection_id = self._budget.get_selection_id(progress.job_id)
+        if progress.kind == "training" and progress.job.has_feedback:
+            self._synchronize_feedback(model, _get_feedback_id(model, selection_id))
+        result = self._compute_result(model, dataset, trainer, patients)
         contribution = Contribution(
             model.task.task_id,
             progress.training_count,
@@ -132,6 +137,7 @@ class Contributor:
             plugin,
             result.failure_signal,
             result.error,
+            selection_id,
         )
         problem = f"this hospital sends only noise to job {progress.job.name!r}: {result.error}"
         self.local_problem = problem if result.error else ""
@@ -179,6 +185,11 @@ class Contributor:
         if self._select_dataset(model) is not self._dataset or contribution.dataset_number != self._dataset_number:
             # The log would name the new import for this upload.
             raise PadsumError(f"the data set has changed since the computation for task_id={contribution.task_id}")
+        scope, selection_id = get_job_scope(model.job, self._dataset), contribution.selection_id
+        if selection_id and selection_id not in self._budget.list_admissions(model.progress, scope):
+            raise PadsumError(
+                f"a budget has changed, so the patients are selected anew for task_id={contribution.task_id}"
+            )
         self.record_round_outcome(included=False)
         progress, policy, cohort_size = model.progress, self.site.policy, self.site.count_cohort(model.job)
         honest_count = honest_count or policy.min_honest_participants
@@ -209,7 +220,7 @@ class Contributor:
             weight *= max(compute_staleness_weight(progress.job, lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:
                 update = np.multiply(values, weight, dtype=np.float32)
-                return self._encode_with_feedback(update, signal, model, quantizer, noise)
+                return self._encode_with_feedback(update, signal, model, quantizer, noise, selection_id)
             if progress.job.has_plugin and progress.job.privacy.enabled:
                 values, weight = append_signal(progress.job, values * np.float32(weight), signal), 1.0
         return noise.quantize_values(quantizer, values, weight)
@@ -240,18 +251,25 @@ class Contributor:
         check_model_format(model.progress)
         dataset = self.site.check_settings(model.job)
         if not model.is_finished:
-            self._budget.check_admission(model.progress)
+            self._budget.check_admission(model.progress, get_job_scope(model.job, dataset))
         return dataset
 
-    def _compute_result(self, model: GlobalModel, dataset: Dataset | None, trainer: Plugin | None) -> LocalResult:
+    def _compute_result(
+        self, model: GlobalModel, dataset: Dataset | None, trainer: Plugin | None, patients: SelectedPatients | None
+    ) -> LocalResult:
         """If class contrasts read no parameter, all training rounds of a job share one computation."""
         cohort_size = self.site.count_cohort(model.job)
+        compute = partial(compute_result, hospital_count=cohort_size)
+        if patients is None or dataset is None:
+            compute_values = partial(compute, model, dataset, trainer)
+        else:
+            compute_values = partial(compute_on_selection, compute, model, dataset, trainer, patients)
         is_fixed = model.job.balances_classes and not compute_model_influence(cohort_size)
         if model.progress.kind != "training" or not is_fixed or model.statistic is None:
-            return compute_result(model, dataset, trainer, cohort_size)
-        key = model.job, model.task.task_id, model.packed_statistic, cohort_size
+            return compute_values()
+        key = model.job, model.task.task_id, model.packed_statistic, cohort_size, patients
         if self._contrasts is None or self._contrasts[0] != key or self._contrasts[1].error:
-            self._contrasts = key, compute_result(model, dataset, trainer, cohort_size)
+            self._contrasts = key, compute_values()
             self._contrasts[1].values.flags.writeable = False
         return self._contrasts[1]
 
@@ -279,13 +297,13 @@ class Contributor:
                     revert()
             self._control_revert = None
 
-    def _synchronize_feedback(self, model: GlobalModel) -> None:
+    def _synchronize_feedback(self, model: GlobalModel, feedback_id: str) -> None:
         """Store the feedback of the model's task, or load it if this process has none yet."""
-        if self._feedback is not None and self._feedback.task_id == _get_feedback_id(model):
+        if self._feedback is not None and self._feedback.task_id == feedback_id:
             self.store_feedback()
             return
         job = model.job
-        feedback = Feedback(_get_feedback_id(model), encoding.get_trained_count(job), job.block_count)
+        feedback = Feedback(feedback_id, encoding.get_trained_count(job), job.block_count)
         # Stored blocks may have been sent after they were stored, and with privacy a second release has a cost.
         is_stored = job.control_variates or not job.privacy.enabled
         directory = self.site.data_directory
@@ -296,13 +314,19 @@ class Contributor:
             self._feedback = feedback
 
     def _encode_with_feedback(
-        self, update: FloatArray, signal: float, model: GlobalModel, quantizer: Quantizer, noise: UploadNoise
+        self,
+        update: FloatArray,
+        signal: float,
+        model: GlobalModel,
+        quantizer: Quantizer,
+        noise: UploadNoise,
+        selection_id: str,
     ) -> NDArray[np.int8]:
         progress, job = model.progress, model.job
         quantize = partial(noise.quantize_values, quantizer)
         with self._feedback_lock:
             feedback = self._feedback
-            if feedback is None or feedback.task_id != _get_feedback_id(model):
+            if feedback is None or feedback.task_id != _get_feedback_id(model, selection_id):
                 raise PadsumError(f"the feedback of task_id={model.task.task_id} was replaced by another task's")
             if job.control_variates:
                 control = feedback.advance_control(progress.training_count)
@@ -322,6 +346,11 @@ class Contributor:
         return quantize(append_signal(job, values, signal))
 
 
-def _get_feedback_id(model: GlobalModel) -> str:
-    """A forged model can keep the task ID and change the blocks, whose layout the noise depends on."""
-    return f"{model.task.task_id}/{model.job.parameter_count}/{model.job.block_count}"
+def _get_feedback_id(model: GlobalModel, selection_id: str) -> str:
+    """A forged model can keep the task ID and change the blocks, whose layout the noise depends on.
+
+    Unsent blocks hold exact updates, which may include a patient whom the next selection leaves out. A control variate
+    holds only values that were sent.
+    """
+    feedback_id = f"{model.task.task_id}/{model.job.parameter_count}/{model.job.block_count}"
+    return feedback_id if model.job.control_variates else feedback_id + selection_id

@@ -15,6 +15,7 @@ from padsum.learning.plugins.hosting import PluginHost
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.privacy.budget import BudgetRequest, HospitalBudget
 from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.privacy.lifetime import get_job_scope
 from padsum.learning.privacy.patients import get_record_path
 from padsum.learning.privacy.readiness import draw_margin
 from padsum.learning.settings import LearningSettings
@@ -71,8 +72,10 @@ class LearningSite:
             return self.simulated_hospital_count
         return len(self.budget.membership.select_cohort(job.hospital_ids))
 
-    def get_import_id(self, job: JobSpec) -> str:
-        return "" if (dataset := self.datasets.get(job.dataset)) is None else dataset.revision
+    def get_import_id(self, job_id: str, job: JobSpec) -> str:
+        """Return the ID under which the log records the job's next upload."""
+        dataset = self.datasets.get(job.dataset)
+        return self.budget.get_selection_id(job_id) or ("" if dataset is None else dataset.revision)
 
     def check_settings(self, job: JobSpec) -> Dataset | None:
         """Return the job's data set. Raise JobRefusedError unless `job` fits this site's limits and resources."""
@@ -92,8 +95,8 @@ class LearningSite:
         requests = []
         for job_number, job_id, job in jobs:
             with suppress(JobRefusedError):
-                self.check_settings(job)
-                requests.append(BudgetRequest(job_number, job_id, calibrate_budget(job.privacy)))
+                scope = get_job_scope(job, self.check_settings(job))
+                requests.append(BudgetRequest(job_number, job_id, calibrate_budget(job.privacy), scope))
         self.budget.requests = sorted(requests)
 
     def remove_closed_files(self) -> None:

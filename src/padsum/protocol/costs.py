@@ -4,7 +4,7 @@ A masked upload reveals nothing until its round is closed, and the list is commi
 closed rounds, saved or abandoned, are all that a job has released. learning.privacy.accounting defines the unit.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Annotated, Literal
 
 import msgspec
@@ -15,6 +15,14 @@ Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 JobId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]
 # A "closed" job has no further round. Neither has a "lost" one, but a forced recovery may have lost some of its rounds.
 CostState = Literal["open", "closed", "lost"]
+
+# A site reports an import ID for each job: the revision of its data set, and after this separator a random token if
+# the job reads a selection of that import's patients.
+SELECTION_SEPARATOR = "."
+
+
+def get_import_revision(import_id: str) -> str:
+    return import_id.partition(SELECTION_SEPARATOR)[0]
 
 
 class RoundCost(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -55,22 +63,29 @@ class SiteCosts(msgspec.Struct, frozen=True, array_like=True):
     budget: Amount = 0.0
     costs: dict[Split, Amount] = {}
     listed_ids: tuple[int, ...] = ()
+    import_ids: tuple[str, ...] = ()
 
-    def add_upload(self, cost: RoundCost) -> "SiteCosts":
-        return replace(self, costs=self.costs | {cost.split: cost.add_cost(self.costs.get(cost.split, 0.0))})
+    def add_upload(self, cost: RoundCost, import_id: str = "") -> "SiteCosts":
+        costs = self.costs | {cost.split: cost.add_cost(self.costs.get(cost.split, 0.0))}
+        return replace(self, costs=costs, import_ids=(*self.import_ids, import_id) if import_id else self.import_ids)
 
 
 class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`budget` is the highest of any closed round, and 0 for a job without privacy."""
+    """`budget` is the highest of any closed round, and 0 for a job without privacy.
+
+    `import_ids` are those of the job's state, which the log drops once the job has ended.
+    """
 
     state: CostState = "open"
     budget: Amount = 0.0
     splits: dict[Split, SplitCosts] = {}
+    import_ids: dict[int, tuple[str, ...]] = {}
 
     def select_site_costs(self, hospital_ids: Collection[int]) -> SiteCosts:
         costs = {split: cost for split, item in self.splits.items() if (cost := item.get_site_cost(hospital_ids))}
         listed_ids = {key for key in hospital_ids for item in self.splits.values() if key in item.listed_costs}
-        return SiteCosts(self.state, self.budget, costs, tuple(sorted(listed_ids)))
+        import_ids = {item for key in hospital_ids for item in self.import_ids.get(key, ())}
+        return SiteCosts(self.state, self.budget, costs, tuple(sorted(listed_ids)), tuple(sorted(import_ids)))
 
 
 class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -101,8 +116,12 @@ class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         split = job.splits.get(cost.split, SplitCosts())
         listed_costs = {key: cost.add_cost(split.listed_costs.get(key, 0.0)) for key in participant_ids}
         split = SplitCosts(cost.add_cost(split.total_cost), split.listed_costs | listed_costs, split.unlisted_cost)
-        job = JobCosts(job.state, max(job.budget, cost.budget), job.splits | {cost.split: split})
+        job = replace(job, budget=max(job.budget, cost.budget), splits=job.splits | {cost.split: split})
         return PrivacyCosts(self.jobs | {cost.job_id: job})
+
+    def add_imports(self, job_id: str, import_ids: Mapping[int, tuple[str, ...]]) -> "PrivacyCosts":
+        job = self.jobs.get(job_id, JobCosts())
+        return PrivacyCosts(self.jobs | {job_id: replace(job, import_ids={**job.import_ids, **import_ids})})
 
     def end_jobs(self, job_ids: Collection[str], state: CostState) -> "PrivacyCosts":
         """Give `state` to those of `job_ids` that are open."""

@@ -240,6 +240,8 @@ def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> Log
         hospital_id: (*job.import_ids.get(hospital_id, ()), import_id)[-MAX_JOB_IMPORT_COUNT:]
         for hospital_id, import_id in body.import_ids or ()
     }
+    if body.cost and import_ids:
+        state = replace(state, privacy_costs=state.privacy_costs.add_imports(body.cost.job_id, import_ids))
     job = replace(
         job,
         closed_entries=(*job.closed_entries, entry),

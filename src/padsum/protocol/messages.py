@@ -131,7 +131,7 @@ class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
     """Asks for the versions of a job after `model_digest`. The JobAccepted repeats `subscription_number`.
 
     With `ready_task_id`, the hospital has an unclaimed update, so the leader need not wait a round trip for its Status.
-    `import_id` is the random revision of its data set. `planned_key_bytes` is the key of its latest plans by round ID,
+    `import_id` names its data set (see `costs`). `planned_key_bytes` is the key of its latest plans by round ID,
     since a round can be lost before its first entry. `blob_offsets` says how much it has of an interrupted catch-up.
     """
 
@@ -305,12 +305,18 @@ class Resend(BaseMessage, frozen=True):
 class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     """`remaining_cost` is what is left of a hospital's lifetime budget, whose epsilon is stated at `delta`.
 
-    `job_number` is the highest that it has seen, which a forced recovery may have taken from the log.
+    `job_number` is the highest that it has seen, which a forced recovery may have taken from the log. A job that can
+    select its patients has `dataset_costs` instead, for the names of the data sets with stable patient IDs.
     """
 
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     delta: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 1e-5
     job_number: Offset = 0
+    dataset_costs: dict[Text, Annotated[float, msgspec.Meta(ge=0)]] = {}
+
+    @property
+    def highest_cost(self) -> float:
+        return max([self.remaining_cost, *self.dataset_costs.values()])
 
 
 class SiteStatus(BaseMessage, frozen=True):

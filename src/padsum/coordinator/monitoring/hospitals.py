@@ -136,7 +136,7 @@ def _describe_hospital(
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
         missed_round_count=job_state.count_missed_rounds(member.member_id),
-        remaining_epsilon=None if budget is None else interpolate_epsilon(budget.remaining_cost, budget.delta),
+        remaining_epsilon=None if budget is None else interpolate_epsilon(budget.highest_cost, budget.delta),
     )
 
 

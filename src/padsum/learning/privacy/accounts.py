@@ -1,18 +1,35 @@
 """What one job has cost one site, and the rules by which that changes."""
 
 from collections.abc import Mapping
-from typing import Literal, get_args
+from typing import Annotated, Final, Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
 
 from padsum.learning.signed_job import Count
-from padsum.protocol.costs import Amount, SiteCosts, Split
+from padsum.protocol.costs import Amount, SiteCosts, Split, get_import_revision
 from padsum.protocol.releases import RosterCounts
 
 # In the order of a job's life. "open" reserves the whole budget. "uncertain" counts all of it as spent, because a
 # forced recovery has ended the job, and neither the log nor this ledger is known to hold all of the site's uploads.
 AccountState = Literal["seen", "open", "uncertain", "closed"]
+
+# A selection's ID is the import ID that the site reports for it, and names its file.
+SelectionId = Annotated[str, msgspec.Meta(pattern=r"^(\w*\.[0-9a-f]+)?$")]
+EVERY_PATIENT_ID: Final = ""
+
+
+class PatientSelection(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One admission of a job: each selected patient could afford `budget` within the site's `lifetime_limit`.
+
+    `secret_id` is that of the patients' hashes, and is empty for the selection of every patient. `restore_count` is the
+    account's at that time.
+    """
+
+    restore_count: Count = 0
+    budget: Amount = 0.0
+    lifetime_limit: Amount = 0.0
+    secret_id: str = ""
 
 
 class JobRevision(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
@@ -28,6 +45,10 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
     `logged_costs` are the highest that any leader has reported. No signature bounds them, so the site's administrator
     can drop them. An unprotected job has read the site's records without privacy, which no cost describes.
+
+    `selections` are all under which this ledger has admitted the job. With `has_unknown_selection`, a leader has
+    reported an upload under another one, which the administrator can drop too. `restore_count` rises whenever the
+    ledger learns of a cost that the job's earlier admissions may not have counted.
     """
 
     state: AccountState = "seen"
@@ -40,6 +61,9 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     has_trained: bool = False  # Until then, all of the train split's cost is that of the feature statistic.
     statistic_roster: RosterCounts | None = None  # At the first reservation for the feature statistic.
     cohort_ids: tuple[int, ...] | None = None  # The signed ones of an unprotected job.
+    selections: dict[SelectionId, PatientSelection] = {}
+    has_unknown_selection: bool = False
+    restore_count: Count = 0
 
     @property
     def charged_cost(self) -> float:
@@ -54,6 +78,28 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def committed_cost(self) -> float:
         """The part of the lifetime budget that no other job can have."""
         return max(self.spent_cost, self.budget * (self.state == "open"))
+
+    @property
+    def secret_id(self) -> str:
+        """That of all selections. It is empty unless they name every patient whom the job may have read."""
+        secret_ids = {selection.secret_id for selection in self.selections.values()}
+        is_complete = self.state != "uncertain" and not self.has_unknown_selection
+        return secret_ids.pop() if is_complete and len(secret_ids) == 1 else ""
+
+    def list_revisions(self) -> set[str]:
+        return set(map(get_import_revision, self.selections))
+
+    def add_selection(self, selection_id: str, selection: PatientSelection) -> "JobAccount":
+        return replace(self, selections=self._get_charged_selections() | {selection_id: selection})
+
+    def may_exceed(self, earlier: "JobAccount") -> bool:
+        """Return whether the job may cost a patient more than in `earlier`."""
+        has_more_patients = self.secret_id != earlier.secret_id or self.selections != earlier.selections
+        return self.committed_cost > earlier.committed_cost or (has_more_patients and self.committed_cost > 0)
+
+    def expire_admissions(self) -> "JobAccount":
+        """A "seen" job may be in the middle of its admission."""
+        return self if self.state == "closed" else replace(self, restore_count=self.restore_count + 1)
 
     def get_cost(self, split: Split) -> float:
         return max(self.costs.get(split, 0.0), self.logged_costs.get(split, 0.0))
@@ -82,6 +128,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             budget=budget,
             logged_costs=merge_costs(self.logged_costs, logged.costs),
             is_logged_unprotected=self.is_logged_unprotected or (bool(logged.listed_ids) and not logged.budget),
+            has_unknown_selection=self.has_unknown_selection or self._lacks_selection(logged.import_ids),
         )
 
     def limit_logged_costs(self, signed_budget: float) -> "JobAccount":
@@ -92,7 +139,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def confirm_charges(self) -> "JobAccount":
         """Follow the administrator's declaration that `costs` include every upload."""
         state = "closed" if self.state == "uncertain" else self.state
-        return replace(self, state=state, logged_costs={}, is_logged_unprotected=False)
+        return replace(self, state=state, logged_costs={}, is_logged_unprotected=False, has_unknown_selection=False)
 
     def merge_copy(self, other: "JobAccount") -> "JobAccount":
         """Return an account that is no older than either copy."""
@@ -107,7 +154,24 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             self.has_trained or other.has_trained,
             min(filter(None, (self.statistic_roster, other.statistic_roster)), default=None),
             self.cohort_ids or other.cohort_ids,
+            self._merge_selections(other),
+            self.has_unknown_selection or other.has_unknown_selection,
+            max(self.restore_count, other.restore_count),
         )
+
+    def _get_charged_selections(self) -> dict[str, PatientSelection]:
+        """A cost without a selection is from an earlier release or from the log, and stays that of every patient."""
+        return self.selections or ({EVERY_PATIENT_ID: PatientSelection()} if self.committed_cost else {})
+
+    def _lacks_selection(self, import_ids: tuple[str, ...]) -> bool:
+        counts_for_all = not self.selections or EVERY_PATIENT_ID in self.selections
+        return not counts_for_all and not self.selections.keys() >= set(import_ids)
+
+    def _merge_selections(self, other: "JobAccount") -> dict[str, PatientSelection]:
+        if not (self.selections or other.selections):
+            return {}
+        first, second = self._get_charged_selections(), other._get_charged_selections()
+        return first | {key: max(item, first.get(key, item)) for key, item in second.items()}
 
 
 def merge_costs(first: Mapping[Split, float], second: Mapping[Split, float]) -> dict[Split, float]:

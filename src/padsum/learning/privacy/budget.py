@@ -3,8 +3,11 @@
 import hashlib
 import logging
 import math
+import secrets
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -19,14 +22,16 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.cohorts import Membership
 from padsum.learning.job import describe_dataset
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
-from padsum.learning.privacy.accounts import JobAccount, JobRevision
+from padsum.learning.privacy.accounts import EVERY_PATIENT_ID, JobAccount, JobRevision, PatientSelection
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
+from padsum.learning.privacy.lifetime import EVERY_PATIENT, LifetimeCosts, Scope, get_job_scope
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
+from padsum.learning.privacy.selections import SelectedPatients, compute_patient_costs, join_hashes
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
-from padsum.protocol.costs import SiteCosts
+from padsum.protocol.costs import SELECTION_SEPARATOR, SiteCosts, get_import_revision
 from padsum.protocol.messages import BudgetReport
 from padsum.protocol.releases import can_reveal_twice
 from padsum.protocol.weights import can_afford_limit
@@ -34,6 +39,7 @@ from padsum.protocol.weights import can_afford_limit
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or two rounds.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
+_MAX_STORED_LIMIT: Final = 1e30  # In place of an infinite one.
 
 _CHANGE_TEXTS: Final = {
     "moved": "gives images another split or patient",
@@ -50,6 +56,7 @@ class BudgetRequest(NamedTuple):
     job_number: int
     job_id: str
     budget: float
+    scope: Scope = EVERY_PATIENT
 
 
 @dataclass
@@ -58,7 +65,8 @@ class _JobState:
 
     accepted_job: SignedJob | None = None
     patients: PatientRecord | None = None
-    audited_budget: float | None = None
+    selected: SelectedPatients | None = None  # Those of the last reservation, or None for every patient.
+    audited_admission: tuple[float, str] | None = None
     has_all_charges: bool = False
     listed_ids: tuple[int, ...] = ()
     # The uploads on the version with `attempted_round_count` rounds.
@@ -83,6 +91,7 @@ class HospitalBudget:
         self.membership = Membership()
         # In the order of their numbers, so that all sites with equal budgets admit the same jobs.
         self.requests: Sequence[BudgetRequest] = ()
+        self.dataset_scopes: Mapping[str, Scope] = {}  # By name.
         self.record_event: Callable[[Event], None] = lambda _: None
         self._collusion_threshold = collusion_threshold
         self._settings = settings
@@ -90,6 +99,8 @@ class HospitalBudget:
         self._data_directory = data_directory
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
+        # Two admissions at once could give the same budget of a patient to both jobs.
+        self._admission_lock = threading.Lock()
 
     def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts]) -> None:
         """Raise each account to the log's costs, since the ledger may be old or lost, and close the ended jobs."""
@@ -103,11 +114,11 @@ class HospitalBudget:
                 if logged.costs and not self.ledger.get_account(job_id).spent_cost:
                     logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the log", job_id)
             changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
-        self.ledger.update_accounts(changes)
+        self.ledger.restore_accounts(changes)
         for job_id, old in old_accounts.items():
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
-                self._jobs[job_id].patients = None
+                self._jobs[job_id].patients = self._jobs[job_id].selected = None
 
     def restore_attempts(self, progress: JobProgress, closed_round_count: int) -> None:
         """An earlier process may have uploaded in each round closed since this version, and in one that was open."""
@@ -142,11 +153,11 @@ class HospitalBudget:
     def bind_patients(self, progress: JobProgress, dataset: Dataset, logged_import_ids: tuple[str, ...]) -> None:
         """Raise JobRefusedError unless every patient whom this job has read here is known to have kept their split.
 
-        `logged_import_ids` are the revisions of the data sets that it has read according to the log.
+        `logged_import_ids` name the data sets that it has read according to the log.
         """
         if self._data_directory is None:
             return
-        job = self._jobs[progress.job_id]
+        job, logged_import_ids = self._jobs[progress.job_id], tuple(map(get_import_revision, logged_import_ids))
         if job.patients is None or job.patients.import_id != dataset.revision:
             job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset)
         change, recorded_ids, listed_ids = job.patients.change, set(job.patients.import_ids), set(job.listed_ids)
@@ -170,42 +181,64 @@ class HospitalBudget:
             )
         job.patients.store_rows()
 
-    def get_remaining_cost(self, job_number: float = math.inf) -> float:
-        """Return the lifetime budget that is neither spent, reserved, nor requested by a job before `job_number`.
+    def get_selection_id(self, job_id: str) -> str:
+        """Return that of the job's last reservation. It is random, and empty if the job reads every patient."""
+        return EVERY_PATIENT_ID if (selected := self._jobs[job_id].selected) is None else selected.selection_id
+
+    def get_remaining_cost(self, job_number: float = math.inf, scope: Scope = EVERY_PATIENT) -> float:
+        """Return the budget of `scope` that is neither spent, reserved, nor requested by a job before `job_number`.
 
         It is infinite if this hospital sets no limit. It depends on the jobs and uploads alone, not on any record.
         """
-        remaining_cost = compute_lifetime_limit(self._settings) - self.ledger.committed_cost
+        limit, committed, requested = (
+            compute_lifetime_limit(self._settings),
+            self.ledger.lifetime_costs,
+            LifetimeCosts(),
+        )
         for request in self.requests:
             if request.job_number >= job_number:
                 break
             account = self.ledger.get_account(request.job_id)
-            if account.state in ("seen", "open") and 0 < request.budget - account.committed_cost <= remaining_cost:
-                remaining_cost -= request.budget - account.committed_cost
-        return remaining_cost
+            is_waiting = account.state in ("seen", "open") and (cost := request.budget - account.committed_cost) > 0
+            if is_waiting and cost <= limit - committed.get_cost(request.scope) - requested.get_cost(request.scope):
+                requested.add_cost(cost, request.scope.secret_id, [request.scope.revision])
+        return limit - committed.get_cost(scope) - requested.get_cost(scope)
 
     def build_report(self) -> BudgetReport:
         job_number = max((account.accepted.job_number for account in self.ledger.accounts.values()), default=0)
-        return BudgetReport(max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number)
+        dataset_costs = {
+            name: max(self.get_remaining_cost(scope=scope), 0.0)
+            for name, scope in self.dataset_scopes.items()
+            if scope != EVERY_PATIENT
+        }
+        return BudgetReport(
+            max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number, dataset_costs
+        )
 
-    def find_shortage(self, progress: JobProgress) -> str | None:
-        """Return a message unless the lifetime budget covers the whole job, beside all that the site has admitted."""
+    def find_shortage(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> str | None:
+        """Return a message unless the budget of `scope` covers the whole job, beside all that the site has admitted."""
         account = self.ledger.get_account(progress.job_id)
-        is_admitted = account.state == "open" and account.budget >= progress.budget
-        remaining_cost = self.get_remaining_cost(0 if is_admitted else account.accepted.job_number)
-        return describe_lifetime_shortage(progress, remaining_cost + account.committed_cost)
+        if self.list_admissions(progress, scope):
+            return None
+        remaining_cost = self.get_remaining_cost(account.accepted.job_number, scope)
+        return describe_lifetime_shortage(progress, remaining_cost + LifetimeCosts([account]).get_cost(scope))
 
-    def check_admission(self, progress: JobProgress) -> None:
+    def check_admission(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> None:
         if self.ledger.get_account(progress.job_id).state in ("uncertain", "closed"):
             raise JobRefusedError(f"job_id={progress.job_id} has ended, and this hospital has closed its account")
-        if reason := self.find_shortage(progress):
+        if reason := self.find_shortage(progress, scope):
             raise JobRefusedError(reason)
         if not progress.job.privacy.enabled and self.ledger.get_account(progress.job_id).state == "seen":
             self._check_unprotected_cohort(progress.job.hospital_ids)
 
-    def reserve_round(self, progress: JobProgress, upload_count: int = 1) -> None:
-        """Durably admit the job, and reserve the next `upload_count` uploads and some later ones in a long job."""
-        self.ledger.update_account(progress.job_id, partial(self._admit_job, progress))
+    def reserve_round(
+        self, progress: JobProgress, upload_count: int = 1, dataset: Dataset | None = None
+    ) -> SelectedPatients | None:
+        """Durably admit the job, and reserve the next `upload_count` uploads and some later ones in a long job.
+
+        Return the patients of `dataset` whom the job may read, or None for all.
+        """
+        self._jobs[progress.job_id].selected = selected = self._select_patients(progress, dataset)
         round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
         round_count = min(max(round_count, upload_count), _MAX_RESERVED_ROUNDS)
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
@@ -214,6 +247,7 @@ class HospitalBudget:
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
         self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
         self.ledger.cover_dataset(progress.job.dataset, progress.job_id)
+        return selected
 
     def get_weight(self, progress: JobProgress) -> float:
         """Return the highest weight that the next upload can have."""
@@ -262,9 +296,10 @@ class HospitalBudget:
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         job = self._jobs[job_id]
         job.attempt_count, job.attempted_round_count = self._count_attempts(progress), progress.round_count
-        if job.audited_budget != (budget := self.ledger.get_account(job_id).budget):
-            job.audited_budget, limit = budget, compute_lifetime_limit(self._settings)
-            self.record_event(JobAdmitted(job_id, budget, limit if math.isfinite(limit) else None))
+        budget, revision = self.ledger.get_account(job_id).budget, get_import_revision(self.get_selection_id(job_id))
+        if job.audited_admission != (budget, revision):
+            job.audited_admission, limit = (budget, revision), compute_lifetime_limit(self._settings)
+            self.record_event(JobAdmitted(job_id, budget, limit if math.isfinite(limit) else None, revision))
         self.record_event(UploadCharged(job_id, progress.split, cost))
         return weight
 
@@ -285,9 +320,65 @@ class HospitalBudget:
                     f"their updates, so use the same cohort, or one that differs by {MIN_HONEST_PARTICIPANTS} or more"
                 )
 
-    def _admit_job(self, progress: JobProgress, account: JobAccount) -> JobAccount:
+    def list_admissions(self, progress: JobProgress, scope: Scope) -> list[str]:
+        """Return the IDs of the selections under which the job may go on. Each later admission has counted them."""
+        account, limit = self.ledger.get_account(progress.job_id), compute_lifetime_limit(self._settings)
+        return [
+            selection_id
+            for selection_id, item in account.selections.items()
+            if Scope(item.secret_id, get_import_revision(selection_id)) == scope
+            and item.budget >= progress.budget
+            and item.lifetime_limit <= limit
+            and item.restore_count == account.restore_count
+        ]
+
+    def _select_patients(self, progress: JobProgress, dataset: Dataset | None) -> SelectedPatients | None:
+        """Admit the job, and return the patients whom it may read, or None for all."""
+        scope, selected = get_job_scope(progress.job, dataset), self._jobs[progress.job_id].selected
+        selection_ids = self.list_admissions(progress, scope)
+        if scope == EVERY_PATIENT:
+            selected = None
+        elif selected is None or selected.selection_id not in selection_ids:
+            selected = next(filter(None, map(self.ledger.selections.load_selection, selection_ids)), None)
+        is_new = not selection_ids if scope == EVERY_PATIENT else selected is None
+        with self._admission_lock if is_new else nullcontext():
+            # A restoration during the selection expires it, so the count is read first.
+            restore_count = self.ledger.get_account(progress.job_id).restore_count
+            limit = min(compute_lifetime_limit(self._settings), _MAX_STORED_LIMIT)
+            selection = PatientSelection(restore_count, progress.budget, limit, scope.secret_id) if is_new else None
+            if is_new and dataset is not None and scope != EVERY_PATIENT:
+                self.check_admission(progress, scope)
+                selected = self._create_selection(progress, dataset)
+            selection_id = EVERY_PATIENT_ID if selected is None else selected.selection_id
+            self.ledger.update_account(
+                progress.job_id, partial(self._admit_job, progress, scope, selection_id, selection)
+            )
+        return selected
+
+    def _create_selection(self, progress: JobProgress, dataset: Dataset) -> SelectedPatients:
+        """Durably select the patients who can afford the job's whole budget beside all other jobs."""
+        store = self.ledger.selections
+        hashes = join_hashes(item.patient_hashes for item in dataset.splits.values() if item.patient_hashes is not None)
+        others = [account for job_id, account in self.ledger.accounts.items() if job_id != progress.job_id]
+        costs = compute_patient_costs(others, store.load_selection, dataset.patient_secret_id, hashes)
+        selection_id = dataset.revision + SELECTION_SEPARATOR + secrets.token_hex(8)
+        is_selected = costs + progress.budget <= compute_lifetime_limit(self._settings)
+        selected = SelectedPatients(selection_id, hashes, is_selected)
+        store.add_selection(selected, self.ledger.list_selection_ids())
+        return selected
+
+    def _admit_job(
+        self,
+        progress: JobProgress,
+        scope: Scope,
+        selection_id: str,
+        selection: PatientSelection | None,
+        account: JobAccount,
+    ) -> JobAccount:
         """The write that stores this admission also stores the closing of any job whose budget it takes over."""
-        self.check_admission(progress)
+        self.check_admission(progress, scope)
+        if selection is not None:
+            account = account.add_selection(selection_id, selection)
         if account.state == "seen":
             self._jobs[progress.job_id].has_all_charges = not account.spent_cost
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled

@@ -1,9 +1,9 @@
 """A hospital's durable record of each job's privacy account."""
 
-import math
 import threading
 from collections.abc import Callable, Collection, Mapping
 from functools import cache, partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -13,6 +13,8 @@ from msgspec.structs import replace
 from padsum.errors import PadsumError, check_format_version
 from padsum.journaled_file import JournaledFile, get_journal_path, read_journal
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
+from padsum.learning.privacy.lifetime import LifetimeCosts
+from padsum.learning.privacy.selections import SelectionStore, compute_highest_cost
 from padsum.legacy.ledger import upgrade_ledger
 from padsum.protocol.costs import Split
 from padsum.storage import append_durably, decode_with_checksum, encode_with_checksum, name_read_errors, write_durably
@@ -21,6 +23,7 @@ LEDGER_NAME: Final = "privacy-ledger.json"
 FORMAT_VERSION: Final = 2
 
 _EMPTY_ACCOUNT: Final = JobAccount()
+_get_commitment: Final = attrgetter("committed_cost", "secret_id", "selections")
 
 
 class _Versioned(msgspec.Struct):
@@ -40,7 +43,8 @@ class PrivacyLedger:
     Each write goes to `path` and to `copy_path`, and either file replaces the other if that is lost or old. With
     `path=None` nothing is stored, which suits simulations only. `hospital_ids` are all that the site has had.
 
-    `reserve_cost`, `cover_dataset`, `store_changes` and `flush` write to disk; the other methods do no I/O.
+    `reserve_cost`, `cover_dataset`, `store_changes` and `flush` write to disk, and `get_lifetime_cost` reads the
+    files of `selections`. The other methods do no I/O.
     """
 
     def __init__(self, path: Path | None, copy_path: Path | None = None, hospital_ids: Collection[int] = ()) -> None:
@@ -50,7 +54,8 @@ class PrivacyLedger:
         self._write_lock = threading.Lock()
         # Replaced as a whole, so that a reader needs no lock.
         self.accounts: Mapping[str, JobAccount] = {}
-        self.committed_cost = 0.0  # Of all accounts.
+        self.lifetime_costs = LifetimeCosts()
+        self.selections = SelectionStore(item.parent for item in paths)
         self._reservations: dict[str, dict[Split, float]] = {}
         self._changed_ids: set[str] = set()  # The jobs whose stored account may be outdated.
         files = [_read_current_file(item) for item in paths]
@@ -71,7 +76,12 @@ class PrivacyLedger:
         return self.get_account(job_id).get_cost(split)
 
     def get_lifetime_cost(self) -> float:
-        return sum(account.spent_cost for account in self.accounts.values())
+        """Return the most that any patient has spent."""
+        return compute_highest_cost(self.accounts.values(), self.selections.load_selection, attrgetter("spent_cost"))
+
+    def list_selection_ids(self) -> list[str]:
+        """Return those that have a file."""
+        return [key for account in self.accounts.values() for key in account.selections if key]
 
     def list_unprotected_jobs(self) -> list[str]:
         return [key for key, item in self.accounts.items() if item.is_unprotected or item.is_logged_unprotected]
@@ -86,11 +96,19 @@ class PrivacyLedger:
             if changed := {job_id: new for job_id, (old, new) in pairs.items() if new != old}:
                 self.accounts = {**self.accounts, **changed}
                 self._changed_ids.update(changed)
-            if any(new.committed_cost != old.committed_cost for old, new in pairs.values() if new is not old):
-                self.committed_cost = math.fsum(account.committed_cost for account in self.accounts.values())
+            if any(_get_commitment(new) != _get_commitment(old) for old, new in pairs.values() if new is not old):
+                self.lifetime_costs = LifetimeCosts(self.accounts.values())
+
+    def restore_accounts(self, changes: Mapping[str, Callable[[JobAccount], JobAccount]]) -> None:
+        """Apply what the log or another copy knows. If that raises a cost, each open job needs a new admission."""
+        with self._lock:
+            earlier = self.accounts
+            self.update_accounts(changes)
+            if earlier and any(self.get_account(key).may_exceed(earlier.get(key, _EMPTY_ACCOUNT)) for key in changes):
+                self.update_accounts(dict.fromkeys(self.accounts, JobAccount.expire_admissions))
 
     def merge_accounts(self, accounts: Mapping[str, JobAccount]) -> None:
-        self.update_accounts({job_id: account.merge_copy for job_id, account in accounts.items()})
+        self.restore_accounts({job_id: account.merge_copy for job_id, account in accounts.items()})
 
     def reserve_cost(self, split: Split, job_id: str, required_cost: float, reserved_cost: float) -> None:
         """Unless `required_cost` is reserved already, durably reserve `reserved_cost`. A crash forfeits the rest.

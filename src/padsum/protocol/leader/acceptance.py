@@ -141,8 +141,10 @@ class Acceptor:
         for round_ in self._shared.rounds.values():
             # The upload of an earlier process can still be listed after this message.
             if round_.has_unlisted_upload(session.hospital_id):
-                cost = self._jobs[round_.plan.job_id].model.get_round_cost(round_.plan.encoding or b"")
-                job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost)
+                job = self._jobs[round_.plan.job_id]
+                cost = job.model.get_round_cost(round_.plan.encoding or b"")
+                import_id = job.get_upload_import_id(session.hospital_id)
+                job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost, import_id)
         return job_costs
 
 

@@ -238,6 +238,9 @@ class JobCoordinator:
         self._liveness.mark_changed([hospital_id])
         self.request_poll()
 
+    def get_upload_import_id(self, hospital_id: int) -> str:
+        return self._import_ids.get(hospital_id, "")
+
     def record_upload(self, hospital_id: int, round_id: int, now: float) -> None:
         self._import_ids[hospital_id] = self._reported_import_ids.get(hospital_id, "")
         self._liveness.mark_changed([hospital_id])

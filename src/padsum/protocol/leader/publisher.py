@@ -6,6 +6,7 @@ the log entries, which hold neither.
 
 from collections.abc import Iterable
 
+from padsum.protocol.costs import get_import_revision
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.sessions import Session, Sessions
@@ -102,4 +103,6 @@ def _get_import_ids(job: JobState, hospital_id: int, import_id: str) -> tuple[st
     """A site that has joined again has read its data set `import_id` under a former hospital ID."""
     if own_ids := job.import_ids.get(hospital_id):
         return own_ids
-    return (import_id,) if import_id and any(import_id in ids for ids in job.import_ids.values()) else ()
+    revision = get_import_revision(import_id)
+    logged_revisions = (get_import_revision(item) for ids in job.import_ids.values() for item in ids)
+    return (revision,) if revision and revision in logged_revisions else ()
