@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from padsum import api
+from padsum.errors import ConfigError
 from padsum.learning.calibration import LabelCalibration
 from padsum.learning.head import BuiltinHead
 from padsum.learning.weights import Weights
@@ -52,6 +53,12 @@ def test_evaluation_that_hospitals_refuse_fails_without_a_round(federation, tmp_
     assert "no data set for job.dataset='absent'" in error
     assert api.list_jobs(federation)[-1]["status"] == "stopped"
     assert not api.read_history(federation).spent_costs
+
+
+def test_subgroups_of_a_data_set_without_attributes_are_refused(federation, tmp_path):
+    path = write_model(federation, tmp_path / "model.safetensors", 0.0)
+    with pytest.raises(ConfigError, match="needs the sex of the images"):
+        api.evaluate_model(federation, path, subgroups=["sex"])
 
 
 def test_plugin_is_evaluated_only_if_the_caller_names_it(federation, tmp_path):

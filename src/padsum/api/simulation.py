@@ -46,6 +46,7 @@ from padsum.resources import get_whole_core_count
 
 if TYPE_CHECKING:
     from padsum.learning.final.metrics import LabelMetrics
+    from padsum.learning.report.page import SubgroupMetrics
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +62,7 @@ class SimulationResult:
     history: JobProgress
     test_metrics: dict[str, "LabelMetrics | None"]
     exact_metrics: dict[str, "LabelMetrics | None"]
+    subgroup_metrics: "SubgroupMetrics"
 
 
 def simulate_job(
@@ -81,7 +83,7 @@ def simulate_job(
     `seed` decides the parts and the dropouts, never the noise. Raise TrainerError if the plug-in fails at most
     hospitals in one round, even with privacy. `job.training_s` does not apply.
     """
-    from padsum.learning.report.page import compute_test_metrics
+    from padsum.learning.report.page import compute_subgroup_results, compute_test_metrics
 
     dataset, sites = _load_sites(data, hospital_count, site_sizes, seed)
     hospital_count = len(sites)
@@ -117,7 +119,10 @@ def simulate_job(
                 raise InvalidValuesError(f"predict of trainer={job.trainer!r} failed: {error}") from None
             logger.warning("exact_metrics are None, since predict failed on the test split: %s", error)
             exact_metrics = dict.fromkeys(job.labels)
-    return SimulationResult(weights, model.progress, compute_test_metrics(model.progress), exact_metrics)
+    progress = model.progress
+    return SimulationResult(
+        weights, progress, compute_test_metrics(progress), exact_metrics, compute_subgroup_results(progress)
+    )
 
 
 def _check_errors(saved_round: SavedRound) -> None:

@@ -57,6 +57,8 @@ AssumeViewOption = Annotated[
     typer.Option(help="Declare the view of images that state none. It is also the default of --view."),
 ]
 ViewColumnOption = Annotated[str | None, typer.Option(help="The column of views, if it has an unusual name.")]
+SexColumnOption = Annotated[str | None, typer.Option(help="The column of sexes, if it has an unusual name.")]
+AgeColumnOption = Annotated[str | None, typer.Option(help="The column of ages in years, if it has an unusual name.")]
 ModalityOption = Annotated[
     list[str] | None,
     typer.Option("--modality", help="Use only this one: X-ray, DX, CR... Repeatable. Default: refuse all but X-rays."),
@@ -94,6 +96,8 @@ def import_data(
     views: ViewOption = None,
     assume_view: AssumeViewOption = None,
     view_column: ViewColumnOption = None,
+    sex_column: SexColumnOption = None,
+    age_column: AgeColumnOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
     metadata_paths: MetadataOption = None,
@@ -169,6 +173,8 @@ def check_data(
     views: ViewOption = None,
     assume_view: AssumeViewOption = None,
     view_column: ViewColumnOption = None,
+    sex_column: SexColumnOption = None,
+    age_column: AgeColumnOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
     metadata_paths: MetadataOption = None,
@@ -180,7 +186,7 @@ def check_data(
     """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
     from padsum.datasets.dataset import is_dataset, load_dataset
     from padsum.datasets.importer import check_source
-    from padsum.datasets.summary import check_dataset, describe_dataset, describe_labels
+    from padsum.datasets.summary import check_dataset, describe_attributes, describe_dataset, describe_labels
 
     if is_dataset(source) and labels_path is None:
         dataset = load_dataset(source)
@@ -191,6 +197,7 @@ def check_data(
     with show_progress("Checking") as report_progress:
         report = check_source(source, options, worker_count=worker_count, report_progress=report_progress)
     print(describe_labels(report.label_names, [report.labels[report.split_indices == index] for index in range(3)]))
+    print(describe_attributes([report.attributes]))
     _print_findings(report)
     if report.problems:
         raise PadsumError(f"{len(report.problems)} of the inputs cannot be used; the first is {report.problems[0]}")

@@ -12,7 +12,8 @@ from typing import IO, Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
+from padsum.datasets.attributes import merge_attributes, read_attribute
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_cells import UNASSESSED_PATTERN
 from padsum.datasets.label_layouts import NO_FINDING_NAMES
 from padsum.datasets.names import find_related_names, normalize_name
@@ -65,6 +66,8 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         ("--findings-column", options.findings_column),
         ("--reader-column", options.reader_column),
         ("--view-column", options.view_column),
+        ("--sex-column", options.sex_column),
+        ("--age-column", options.age_column),
         ("--view, unlike --assume-view,", set(options.views) - {options.assume_view}),
         ("--modality", options.modalities),
     ):
@@ -116,7 +119,35 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     split_indices = np.repeat([_PREFIXES[prefix] for prefix in prefixes], counts).astype(np.int8)
     embedding_length = None if kind == "images" else shapes[0][1]
     policy = options.create_policy("missing")
-    return Source(names, labels, split_indices, patient_ids, iterate_items, get_item_name, policy, embedding_length)
+    notes: list[str] = []
+    columns = []
+    for name in ATTRIBUTE_NAMES:
+        arrays = [(prefix + name, count, start) for prefix, count, start in zip(prefixes, counts, starts, strict=False)]
+        cells = (cell for array in arrays if array[0] in keys for cell in _read_attribute_cells(path, *array, notes))
+        columns.append((name, read_attribute(name, f"The array {name}", len(labels), cells, notes)))
+    attributes = merge_attributes(len(labels), columns, options.assume_view)
+    return Source(
+        names,
+        labels,
+        split_indices,
+        patient_ids,
+        iterate_items,
+        get_item_name,
+        policy,
+        attributes,
+        embedding_length,
+        notes=notes,
+    )
+
+
+def _read_attribute_cells(path: Path, key: str, row_count: int, start: int, notes: list[str]) -> list[tuple[int, str]]:
+    """An import needs no attribute, so an unreadable array is only a note."""
+    try:
+        values = _read_rows(path, key, row_count)[:, 0].tolist()
+    except DataError as error:
+        notes.append(f"The array {key} is not used: {error}.")
+        return []
+    return list(enumerate((item.decode("latin-1") if isinstance(item, bytes) else str(item) for item in values), start))
 
 
 @contextmanager

@@ -20,7 +20,12 @@ MANIFEST_NAME: Final = "dataset.json"
 LEDGER_DIRECTORY_NAME: Final = "ledgers"
 MISSING_LABEL: Final = -1
 SPLIT_NAMES: Final = ("train", "validation", "test")
-ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images", "patient_hashes")
+ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images", "patient_hashes", "attributes")
+ATTRIBUTE_NAMES: Final = ("sex", "age", "view")
+SEX_NAMES: Final = ("female", "male")
+SPECIFIC_VIEW_NAMES: Final = ("pa", "ap", "lateral")
+MAX_AGE: Final = 90  # It stands for all higher ones, which could identify a patient.
+UNKNOWN_ATTRIBUTE: Final = -1
 MAX_FEATURE_COUNT: Final = 16_384
 MAX_LABEL_COUNT: Final = 256
 
@@ -40,6 +45,9 @@ class Examples:
     stored data set it never decreases, so a patient's rows are adjacent. `images` (example_count, size, size) holds
     gray values from 0 to 255, or is None unless the import kept them. `patient_hashes` (example_count,) identifies a
     row's patient in all imports with the same `Dataset.patient_secret_id`, and is None without one.
+
+    `attributes` (example_count, 3) has an index into SEX_NAMES, an age in years and an index into SPECIFIC_VIEW_NAMES,
+    or UNKNOWN_ATTRIBUTE for each. It is None without `Dataset.attribute_names`.
     """
 
     features: NDArray[np.float32]
@@ -47,6 +55,7 @@ class Examples:
     patient_indices: NDArray[np.int32] | None = None
     images: NDArray[np.uint8] | None = None
     patient_hashes: NDArray[np.uint64] | None = None
+    attributes: NDArray[np.int8] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
@@ -76,6 +85,7 @@ class Dataset:
     revision: str = field(default="", compare=False)
     importer_version: str = field(default="", compare=False)
     patient_secret_id: str = ""
+    attribute_names: tuple[str, ...] = ()
 
     @property
     def has_patients(self) -> bool:
@@ -118,6 +128,8 @@ class DatasetManifest(_Versioned, frozen=True):
     importer_version: str = ""
     # That of the secret which keys `Examples.patient_hashes`. It is empty unless the IDs were declared stable.
     patient_secret_id: str = ""
+    # Those that the import has found for any image. Releases up to 0.4.0 kept none.
+    attribute_names: tuple[str, ...] = ()
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -131,6 +143,8 @@ class DatasetManifest(_Versioned, frozen=True):
             layouts["images"] = ("|u1", (self.image_size, self.image_size))
         if self.patient_secret_id:
             layouts["patient_hashes"] = ("<u8", ())
+        if self.attribute_names:
+            layouts["attributes"] = ("|i1", (len(ATTRIBUTE_NAMES),))
         return layouts
 
 
@@ -235,4 +249,5 @@ def load_dataset(directory: Path) -> Dataset:
         manifest.revision,
         manifest.importer_version,
         manifest.patient_secret_id,
+        manifest.attribute_names,
     )

@@ -1,6 +1,7 @@
 """What the header of a DICOM file says about its content. See journal/decisions/dicom-pipeline.md."""
 
 import re
+from datetime import date
 from pathlib import Path
 from typing import Final
 
@@ -41,7 +42,21 @@ def read_dicom_header(path: Path) -> ImageHeader:
         has_polarity_conflict=presentation == ("MONOCHROME1", "IDENTITY"),
         study_uid=get_code(dicom, "StudyInstanceUID"),
         accession_number=get_code(dicom, "AccessionNumber"),
+        sex=get_code(dicom, "PatientSex"),
+        age=_read_age(dicom),
     )
+
+
+def _read_age(dicom: pydicom.Dataset) -> str:
+    """Anonymizers write 000Y and 19000101 in place of the real values."""
+    if (age := get_code(dicom, "PatientAge")) not in ("", "000Y"):
+        return age
+    try:
+        born, imaged = (date.fromisoformat(get_code(dicom, name)) for name in ("PatientBirthDate", "StudyDate"))
+    except ValueError:
+        return ""
+    years = imaged.year - born.year - ((imaged.month, imaged.day) < (born.month, born.day))
+    return str(years) if date(1901, 1, 1) < born <= imaged else ""
 
 
 def _describe_other_content(dicom: pydicom.Dataset, class_name: str) -> str:

@@ -1,7 +1,8 @@
 """A directory of image files with a label file, and optional tables of metadata."""
 
 import re
-from collections import Counter
+import sys
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
@@ -10,16 +11,19 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import SPLIT_NAMES, DataError
+from padsum.datasets.attributes import merge_attributes, read_attribute
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, SPLIT_NAMES, DataError
 from padsum.datasets.filters import describe_exclusion, describe_filter_problem, describe_header_problem, normalize_view
 from padsum.datasets.image_index import AMBIGUOUS, DirectoryCheck, ImageIndex, StudyIndex, are_directories_compatible
 from padsum.datasets.images import find_images, is_dicom_file, read_image_header
 from padsum.datasets.label_layouts import Labels, is_chexpert_layout
 from padsum.datasets.label_table import ACCESSION_COLUMNS, STUDY_UID_COLUMNS, LabelTable, open_label_table
 from padsum.datasets.labels import (
+    AGE_COLUMNS,
     MODALITY_COLUMNS,
     PATIENT_COLUMNS,
     READER_COLUMNS,
+    SEX_COLUMNS,
     SPLIT_COLUMNS,
     VIEW_COLUMNS,
     read_labels,
@@ -44,7 +48,10 @@ class _Attributes(NamedTuple):
 
 
 class _Row(NamedTuple):
-    """`problem` says why `image_indices` is empty. `studies` has the images of each study that matches."""
+    """`problem` says why `image_indices` is empty. `studies` has the images of each study that matches.
+
+    `attribute_cells` has a text by one of ATTRIBUTE_NAMES and the column's description, in order of preference.
+    """
 
     line_number: int
     name: str
@@ -53,6 +60,7 @@ class _Row(NamedTuple):
     reader: str
     problem: str | None
     studies: list[list[int]]
+    attribute_cells: list[tuple[tuple[str, str], str]]
 
 
 def open_directory_source(directory: Path, options: SourceOptions) -> Source:
@@ -65,8 +73,12 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     attributes = [_Attributes()] * len(paths)
     is_usable = np.ones(len(paths), bool)
     problems: list[str] = []
+    attribute_cells = defaultdict[tuple[str, str], tuple[list[int], list[str]]](lambda: ([], []))
 
     def add_attributes(index: int, row: _Row, table: LabelTable) -> None:
+        for key, text in row.attribute_cells:
+            attribute_cells[key][0].append(index)
+            attribute_cells[key][1].append(sys.intern(text))
         pairs = list(zip(attributes[index], row.attributes, strict=True))
         attributes[index] = _Attributes(*(old or new for old, new in pairs))
         for name, (old, new) in zip(_Attributes._fields, pairs, strict=True):
@@ -141,6 +153,12 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     labels.notes.extend(f"{count} {kind} are left out." for kind, count in sorted(exclusion_counts.items()))
     usable_paths = [paths[index] for index in np.flatnonzero(is_usable)]
     usable_attributes = [attributes[index] for index in np.flatnonzero(is_usable)]
+    for name in ATTRIBUTE_NAMES:
+        attribute_cells[name, f"DICOM's {name}"] = list(range(len(paths))), [getattr(item, name) for item in headers]
+    columns = [
+        (name, read_attribute(name, source_name, len(paths), zip(*cells, strict=True), labels.notes))
+        for (name, source_name), cells in attribute_cells.items()
+    ]
     return Source(
         label_names=labels.names,
         labels=values[is_usable],
@@ -151,6 +169,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         iterate_items=lambda: (directory / path for path in usable_paths),
         get_item_name=usable_paths.__getitem__,
         label_policy=labels.policy,
+        attributes=merge_attributes(len(paths), columns, options.assume_view)[is_usable],
         has_dicom_file=lambda: any(is_dicom_file(directory / path) for path in usable_paths),
         problems=problems,
         notes=labels.notes,
@@ -179,6 +198,15 @@ def _iterate_rows(
     reader_indices = find_columns(options.reader_column, READER_COLUMNS)
     view_indices = find_columns(options.view_column, VIEW_COLUMNS) if options.views else []
     split_indices, modality_indices = find_columns(None, SPLIT_COLUMNS), find_columns(None, MODALITY_COLUMNS)
+    attribute_indices = {
+        (name, f"Column {table.header[index]!r} of {table.path.name}"): index
+        for name, option, default_names in (
+            ("sex", options.sex_column, SEX_COLUMNS),
+            ("age", options.age_column, AGE_COLUMNS),
+            ("view", options.view_column, VIEW_COLUMNS),
+        )
+        for index in find_columns(option, default_names)
+    }
     patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
     if table.has_row_per_study:
         study_index = StudyIndex(paths, headers)
@@ -237,13 +265,14 @@ def _iterate_rows(
             normalize_modality(get_cell(cells, modality_indices)),
         )
         reader = get_cell(cells, reader_indices).casefold()
-        yield _Row(line_number, name, image_indices, attributes, reader, problem, studies)
+        attribute_cells = [(key, cells[index]) for key, index in attribute_indices.items()]
+        yield _Row(line_number, name, image_indices, attributes, reader, problem, studies, attribute_cells)
 
 
 def _check_columns_exist(tables: list[LabelTable], options: SourceOptions) -> None:
     """Raise DataError for a column that an option names and that no table has."""
-    for name in (options.patient_column, options.reader_column, options.view_column):
-        if name and all(table.find_column([name]) is None for table in tables[1:]):
+    for name in options.metadata_columns:
+        if all(table.find_column([name]) is None for table in tables[1:]):
             tables[0].get_column_index(name)
 
 

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.datasets.archive_source import open_archive_source
+from padsum.datasets.attributes import list_known_attributes
 from padsum.datasets.backbones.backbone import Backbone
 from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX, MAX_IMAGE_SIZE, MIN_IMAGE_SIZE, load_backbone
 from padsum.datasets.cache import EmbeddingCache
@@ -114,6 +115,7 @@ def import_dataset(
             raise DataError("\n  ".join([f"{source_path} has no usable example", *report.notes]))
         secret_id = patient_secret.secret_id if patient_secret else ""
         patient_hashes = patient_secret.hash_keys(report.patient_keys) if patient_secret else None
+        attribute_names = list_known_attributes(report.attributes)
 
         def read_examples(rows: NDArray[np.intp]) -> Examples:
             features = cache.read_features([digest.tobytes() for digest in report.digests[rows]])
@@ -124,6 +126,7 @@ def import_dataset(
                 report.patient_indices[rows],
                 images,
                 None if patient_hashes is None else patient_hashes[rows],
+                report.attributes[rows] if attribute_names else None,
             )
 
         order = np.argsort(report.patient_indices, kind="stable")
@@ -137,7 +140,9 @@ def import_dataset(
         template = Dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
-        template = replace(template, importer_version=version("padsum"), patient_secret_id=secret_id)
+        template = replace(
+            template, importer_version=version("padsum"), patient_secret_id=secret_id, attribute_names=attribute_names
+        )
         is_split_by_id = (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient
         if is_split_by_id and report.has_canonical_splits:
             template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))

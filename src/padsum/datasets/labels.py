@@ -44,6 +44,8 @@ READER_COLUMNS: Final = (
     "annotator_id",
 )
 VIEW_COLUMNS: Final = ("ap_pa", "view", "view_position", "projection", "frontal_lateral")
+SEX_COLUMNS: Final = ("sex", "patient_sex", "patient_sex_dicom", "gender", "patient_gender")
+AGE_COLUMNS: Final = ("age", "patient_age", "age_years", "age_in_years")
 MODALITY_COLUMNS: Final = ("modality", "modality_dicom")
 _FINDING_COLUMNS: Final = (
     *("finding_labels", "findings", "finding", "labels", "label", "class", "class_name"),
@@ -56,7 +58,7 @@ _VALUE_COLUMNS: Final = (
 )
 _METADATA_COLUMNS: Final = (
     *(*FILE_COLUMNS, *STUDY_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *READER_COLUMNS, *VIEW_COLUMNS),
-    *(*MODALITY_COLUMNS, "age", "patient_age", "sex", "gender", "patient_sex", "patient_gender", "male", "female"),
+    *(*MODALITY_COLUMNS, *SEX_COLUMNS, *AGE_COLUMNS, "male", "female"),
     *("pediatric", "portable", "frontal", "lateral", "id", "index", "unnamed_0", "class_id", "image_dir", "fold"),
     *("follow_up", "date", "study_date", "site", "site_id", "comment", "comments", "notes"),
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),
@@ -197,8 +199,8 @@ def _is_value_column(column: str) -> bool:
 
 def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[list[str], list[str], list[str]]:
     """Of the columns that are no metadata, return those with a 1 or 0, those with other text, and the rest."""
-    metadata_names = (*_METADATA_COLUMNS, options.patient_column, options.reader_column, options.view_column)
-    metadata_keys = {get_name_key(name or "") for name in (*metadata_names, table.columns[table.key_index], "")}
+    metadata_names = (*_METADATA_COLUMNS, *options.metadata_columns)
+    metadata_keys = {get_name_key(name) for name in (*metadata_names, table.columns[table.key_index], "")}
     candidate_indices = {index for index, name in enumerate(table.columns) if get_name_key(name) not in metadata_keys}
     undecided_indices = set(candidate_indices)
     text_indices: set[int] = set()

@@ -31,6 +31,8 @@ class ImageHeader(NamedTuple):
     has_polarity_conflict: bool = False  # MONOCHROME1 with PresentationLUTShape=IDENTITY.
     study_uid: str = ""
     accession_number: str = ""
+    sex: str = ""
+    age: str = ""
 
 
 def check_pixel_count(width: int, height: int) -> None:

@@ -38,6 +38,7 @@ class SourceReport:
     labels: NDArray[np.int8]
     split_indices: NDArray[np.int8]
     patient_indices: NDArray[np.int32]
+    attributes: NDArray[np.int8]
     item_indices: NDArray[np.intp]
     digests: NDArray[np.uint8]
     embedded_count: int
@@ -111,6 +112,7 @@ def build_report(
         labels=source.labels[indices[is_kept]],
         split_indices=splits[is_kept],
         patient_indices=number_patients(group_keys[is_kept], splits[is_kept]),
+        attributes=source.attributes[indices[is_kept]],
         item_indices=indices[is_kept],
         digests=np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)[is_kept],
         embedded_count=embedded_count,

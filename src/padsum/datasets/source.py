@@ -73,6 +73,8 @@ class SourceOptions:
     modalities: tuple[str, ...] = ()
     trust_monochrome1: bool = False
     assume_view: str | None = None
+    sex_column: str | None = None
+    age_column: str | None = None
 
     def __post_init__(self) -> None:
         for name, values in _OPTION_VALUES.items():
@@ -101,6 +103,11 @@ class SourceOptions:
         except re.error as error:
             raise ConfigError(f"patient_pattern={self.patient_pattern!r} is invalid: {error}") from error
 
+    @property
+    def metadata_columns(self) -> list[str]:
+        names = self.patient_column, self.reader_column, self.view_column, self.sex_column, self.age_column
+        return list(filter(None, names))
+
     def create_policy(self, default_blank: LabelMeaning) -> LabelPolicy:
         return LabelPolicy(self.uncertain or "missing", self.blank or default_blank, self.vote)
 
@@ -119,6 +126,7 @@ class Source:
     iterate_items: Callable[[], Iterator[SourceItem]]
     get_item_name: Callable[[int], str]
     label_policy: LabelPolicy
+    attributes: NDArray[np.int8]
     embedding_length: int | None = None
     has_dicom_file: Callable[[], bool] = lambda: False
     problems: list[str] = field(default_factory=list)

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import MISSING_LABEL, SPLIT_NAMES, DataError, Dataset
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, SPLIT_NAMES, UNKNOWN_ATTRIBUTE, DataError, Dataset
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, format_options
 
 _CHECK_BATCH_SIZE: Final = 1024
@@ -42,6 +42,7 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
         if examples.patient_indices is not None
     ]
     yield f"Patients: {', '.join(counts) or 'unknown; import the data again, or see `padsum data upgrade`'}."
+    yield describe_attributes([item.attributes for item in dataset.splits.values() if item.attributes is not None])
     if dataset.patient_secret_id:
         yield "The patient IDs are declared stable, so each patient has their own lifetime budget."
     if dataset.label_policy:
@@ -52,6 +53,12 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
         yield f"Selected views and modalities: {', '.join(selected_names)}."
     if dataset.image_size:
         yield f"Images are kept at {dataset.image_size} x {dataset.image_size} pixels."
+
+
+def describe_attributes(parts: Sequence[NDArray[np.int8]]) -> str:
+    counts = sum(((part != UNKNOWN_ATTRIBUTE).sum(axis=0) for part in parts), np.zeros(len(ATTRIBUTE_NAMES), int))
+    texts = (f"{name} {count}" for name, count in zip(ATTRIBUTE_NAMES, counts, strict=True))
+    return f"Images with a value for results by subgroup: {', '.join(texts)}."
 
 
 def describe_labels(label_names: Sequence[str], labels_by_split: Sequence[NDArray[np.int8]]) -> str:

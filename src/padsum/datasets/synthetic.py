@@ -3,7 +3,7 @@
 import csv
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +35,16 @@ def draw_examples(
         yield _draw_chest(generator, labels), labels
 
 
+def draw_attributes(image_count: int, seed: int) -> dict[str, NDArray[Any]]:
+    """Return a sex, age and view per image. They are independent of the images."""
+    generator = np.random.default_rng([seed, 1])
+    return {
+        "sex": generator.choice(["F", "M"], image_count),
+        "age": generator.integers(1, 90, image_count),
+        "view": generator.choice(["PA", "AP"], image_count),
+    }
+
+
 def write_synthetic_archive(
     path: Path, image_count: int = DEFAULT_IMAGE_COUNT, label_count: int = 1, seed: int = 0
 ) -> None:
@@ -62,11 +72,12 @@ def write_synthetic_directory(
         raise ConfigError(f"output_directory={directory} is not empty")
     with (directory / "labels.csv").open("w", newline="") as file:
         writer = csv.writer(file)
-        writer.writerow(["filename", "patient_id", *get_synthetic_label_names(label_count)])
+        attributes = draw_attributes(image_count, seed)
+        writer.writerow(["filename", "patient_id", *attributes, *get_synthetic_label_names(label_count)])
         for index, (image, labels) in enumerate(draw_examples(image_count, label_count, seed)):
             name = f"synthetic-{index:06d}.png"
             Image.fromarray(image).save(directory / name, compress_level=1)
-            writer.writerow([name, index, *labels])
+            writer.writerow([name, index, *(values[index] for values in attributes.values()), *labels])
             report_progress(index + 1, image_count)
 
 

@@ -145,6 +145,11 @@ def check_compatibility(
         raise JobRefusedError(difference)
     if conflict := describe_selection_conflict(dataset.selection, job.selection, job.labels):
         raise JobRefusedError(conflict)
+    if missing_names := [name for name in job.subgroups if name not in dataset.attribute_names]:
+        raise JobRefusedError(
+            f"job.subgroups needs the {' and '.join(missing_names)} of the images, which "
+            f"{describe_dataset(job.dataset)} lacks; import it again, from a table or DICOM files that have it"
+        )
     if job.privacy.enabled:
         try:
             check_patients(dataset, describe_dataset(job.dataset))

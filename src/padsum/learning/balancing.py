@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning.evaluation import compute_logits
-from padsum.learning.final import statistic
+from padsum.learning.final import statistic, subgroups
+from padsum.learning.job import JobSpec
 from padsum.learning.privacy.hospital_bound import compute_patient_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.progress import FINAL_KINDS, RoundKind
@@ -77,11 +78,40 @@ def build_final_values(
     thresholds: Values,
 ) -> Values:
     """Return the vector of a FinalSum. Its norm is at most `max_weight`. `thresholds` has a row of logits per label."""
-    rows = np.zeros((labels.shape[1], statistic.ROW_LENGTH))
+    rows = _build_curve_rows(scores, labels, row_weights, max_weight, thresholds)
+    return (rows * statistic.COLUMN_WEIGHTS).ravel() / math.sqrt(len(rows))
+
+
+def build_subgroup_values(
+    job: JobSpec,
+    scores: NDArray[np.floating],
+    labels: NDArray[np.int8],
+    row_weights: NDArray[np.floating],
+    attributes: NDArray[np.int8],
+    max_weight: float,
+    thresholds: Values,
+) -> Values:
+    """Return the vector of a SubgroupSum. Its norm is at most `max_weight` times `subgroups.PART_SCALE`."""
+    parts = []
+    for group in subgroups.list_groups(job):
+        is_member, group_weight = group.select_rows(attributes), max_weight / math.sqrt(group.sibling_count)
+        arrays = scores[is_member], labels[is_member], row_weights[is_member]
+        parts.append(_build_curve_rows(*arrays, group_weight, thresholds) * subgroups.COLUMN_WEIGHTS)
+    return np.ravel(parts) * subgroups.get_row_scale(job)
+
+
+def _build_curve_rows(
+    scores: NDArray[np.floating],
+    labels: NDArray[np.int8],
+    row_weights: NDArray[np.floating],
+    max_weight: float,
+    thresholds: Values,
+) -> Values:
+    rows = np.zeros((labels.shape[1], 3 + 2 * thresholds.shape[1]))
     for label_index, label in _iterate_labels(scores, labels, row_weights, max_weight):
         curves = np.concatenate([item.compute_curve(thresholds[label_index]) for item in label.classes])
         rows[label_index] = label.weight, label.auc_excess, label.variance_weight, *label.weight * (2 * curves - 1)
-    return (rows * statistic.COLUMN_WEIGHTS).ravel() / math.sqrt(len(rows))
+    return rows
 
 
 def jitter_label_weights(
@@ -94,11 +124,15 @@ def jitter_label_weights(
     """
     result = values.astype(np.float64)
     row_length = statistic.ROW_LENGTH if kind in FINAL_KINDS else 2
-    rows = result[: label_count * row_length].reshape(label_count, row_length)
-    factors = 1 - (_TEST_JITTER if kind == "test" else 1) * source.draw_uniform(label_count) ** _JITTER_EXPONENT
-    rows *= factors[:, None]
-    if kind in FINAL_KINDS:
-        rows[:, 2] *= factors  # The sum of the squared patient weights.
+    label_values, other_values = np.split(result, [label_count * row_length])
+    parts = [label_values.reshape(label_count, row_length)]
+    if kind == "test" and len(other_values):
+        parts.append(other_values.reshape(-1, subgroups.ROW_LENGTH))
+    for rows in parts:
+        factors = 1 - (_TEST_JITTER if kind == "test" else 1) * source.draw_uniform(len(rows)) ** _JITTER_EXPONENT
+        rows *= factors[:, None]
+        if kind in FINAL_KINDS:
+            rows[:, 2] *= factors  # The sum of the squared patient weights.
     return result
 
 

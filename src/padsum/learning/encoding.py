@@ -17,7 +17,7 @@ from padsum.learning import bounded_statistics, head
 from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.feature_statistic.identity import get_statistic_cost
 from padsum.learning.feature_statistic.layout import MIN_CENTERING_STEP, CenteringLayout, choose_column_count
-from padsum.learning.final import statistic
+from padsum.learning.final import statistic, subgroups
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.failures import get_signal_length
 from padsum.learning.privacy.hospital_bound import get_max_norm
@@ -270,6 +270,7 @@ def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
         return (label_count * bounded_statistics.ROW_LENGTH, 1 / math.sqrt(label_count)) if is_final else (1, 1.0)
     if progress.kind in FINAL_KINDS:
         max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)
-        return label_count * statistic.ROW_LENGTH, max_value_share
+        group_value_count = subgroups.count_values(progress.job) if progress.kind == "test" else 0
+        return label_count * statistic.ROW_LENGTH + group_value_count, max_value_share
     max_value_share = max(1 / math.sqrt(2 * label_count), VOTE_SIZE / get_norm_bound(progress))
     return 2 * label_count + progress.has_votes, max_value_share

@@ -7,7 +7,7 @@ from typing import Annotated, Final, Literal, get_args
 
 import msgspec
 
-from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_AGE, MAX_FEATURE_COUNT, MAX_LABEL_COUNT
 from padsum.datasets.policy import VIEW_NAMES, LabelPolicy, Selection
 from padsum.errors import ConfigError, check_range
 from padsum.learning.calibration import Calibration, LabelCalibration
@@ -21,10 +21,12 @@ FLOWER_PREFIX: Final = "flower:"
 IMAGE_BACKBONE_PREFIX: Final = "images@"  # Followed by the image size, for a model that reads pixels.
 MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
+MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter training job has no final evaluation.
 MAX_EPSILON: Final = 500
 MAX_TRAINING_S: Final = 86_400.0
 DEFAULT_EPSILON: Final = 8.0
 DEFAULT_STUDY_EPSILON: Final = 3.5  # Of a job that does not train. It costs a quarter as much as DEFAULT_EPSILON.
+_MAX_AGE_LIMIT_COUNT: Final = 9
 _MAX_HOSPITAL_ID: Final = 65_535
 _DATASET_NAME_PATTERN: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 _DEFAULT_TRAINING_S: Final = 10.0
@@ -149,6 +151,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     label_map: dict[str, tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     hospital_ids: tuple[int, ...] | None = None  # The cohort. None is the whole roster, as it changes.
     dataset: str = DEFAULT_DATASET_NAME
+    # The attributes by which the test round also reports. None by default, because the groups take half of its budget;
+    # name those that the study needs (journal/decisions/subgroups.md).
+    subgroups: tuple[str, ...] = ()
+    age_limits: tuple[int, ...] = (18, 40, 65)
     kind: JobKind = "training"
     # An evaluation job's model has this calibration, by label. Its parameters are signed as the initial ones.
     calibration: tuple[tuple[str, LabelCalibration], ...] = ()
@@ -190,6 +196,30 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         elif self.clips_patients:
             raise ConfigError(f"job.trainer={self.trainer!r} needs features, but job.backbone={NO_BACKBONE!r}")
         self._check_kind_fields()
+        self._check_subgroups()
+
+    def _check_subgroups(self) -> None:
+        limits, names = list(self.age_limits), list(self.subgroups)
+        is_ascending = limits == sorted({limit for limit in limits if 0 < limit <= MAX_AGE})
+        if not (is_ascending and 0 < len(limits) <= _MAX_AGE_LIMIT_COUNT):
+            raise ConfigError(
+                f"job.age_limits={limits} must be 1 to {_MAX_AGE_LIMIT_COUNT} ascending ages from 1 to {MAX_AGE}"
+            )
+        if not names:
+            return
+        if len(set(names) & set(ATTRIBUTE_NAMES)) < len(names):
+            raise ConfigError(f"job.subgroups={names} must be among {', '.join(ATTRIBUTE_NAMES)}, each at most once")
+        is_tested = self.kind == "evaluation" or (self.rounds >= MIN_FINAL_JOB_ROUNDS and self.evaluation_interval != 0)
+        if not (self.has_data and is_tested):
+            raise ConfigError(
+                f"job.subgroups={names} needs a test round, which ends a job with a data set, evaluations and at least "
+                f"{MIN_FINAL_JOB_ROUNDS} rounds"
+            )
+        if self.bounds_hospital_statistics:
+            raise ConfigError(
+                f"job.subgroups={names} would be only noise, because the epsilon of an opaque plug-in and of "
+                'privacy.hospital_level="vector" covers a whole hospital'
+            )
 
     def _check_kind_fields(self) -> None:
         for name in ("calibration", "include_train"):

@@ -12,11 +12,12 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
-from padsum.learning.balancing import build_evaluation_values, build_final_values
+from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
+from padsum.learning.calibration import NO_CALIBRATION
 from padsum.learning.evaluation import VOTED_VALUE_SCALE, compute_vote
 from padsum.learning.feature_statistic.layout import CenteringLayout
 from padsum.learning.feature_statistic.values import compute_statistic_values, limit_center_sum
-from padsum.learning.final import statistic
+from padsum.learning.final import statistic, subgroups
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.patient_scores import predict_scores
@@ -228,15 +229,21 @@ def _compute_final_values(
     labels = np.concatenate([part.labels for part in parts])
     if job.bounds_hospital_statistics:
         return bounded_statistics.build_auc_values(scores, labels)
-    if progress.kind == "test" and final is not None:
-        from padsum.learning.final.fitting import choose_test_thresholds  # SciPy would slow every hospital's start.
-
-        thresholds = choose_test_thresholds(final.validation, job.given_calibration)
-    else:
-        thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(job.labels), 1))
     weights = np.concatenate([compute_row_weights(part)[0] for part in parts])
     max_weight = get_max_label_weight(job, progress.kind, hospital_count)
-    return build_final_values(scores, labels, weights, max_weight, thresholds)
+    thresholds, calibration = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(job.labels), 1)), job.given_calibration
+    if progress.kind == "test" and final is not None:
+        from padsum.learning.final import fitting  # SciPy would slow every hospital's start.
+
+        thresholds = fitting.choose_test_thresholds(final.validation, calibration)
+        calibration = calibration or fitting.fit_calibration(final)
+    values = build_final_values(scores, labels, weights, max_weight, thresholds)
+    if progress.kind != "test" or not job.subgroups:
+        return values
+    attributes = np.concatenate([cast(NDArray[np.int8], part.attributes) for part in parts])
+    thresholds = np.array([(item or NO_CALIBRATION).thresholds for item in calibration or [None] * len(job.labels)])
+    group_values = build_subgroup_values(job, scores, labels, weights, attributes, max_weight, thresholds)
+    return np.concatenate([values * subgroups.PART_SCALE, group_values])
 
 
 def _select_read_splits(model: GlobalModel, dataset: Dataset | None) -> list[Examples]:

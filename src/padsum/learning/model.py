@@ -255,7 +255,8 @@ class GlobalModel:
         job, final = self.job, self.progress.final_evaluation
         if job.privacy.enabled and self.progress.budget < 1e-12:
             raise ModelError(f"the model is malformed: a private job has budget={self.progress.budget}")
-        if final and any(item.label_count != len(job.labels) for item in (final.validation, final.test) if item):
+        sums = (final.validation, final.test, final.test and final.test.subgroups) if final else ()
+        if any(item.label_count != len(job.labels) for item in sums if item):
             raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
         lengths = {name: len(array) for name, array in self._arrays.items()}
         if lengths != (expected_lengths := self._get_expected_lengths()):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost, get_statistic_key
 from padsum.learning.final.statistic import FinalEvaluation
-from padsum.learning.job import JobSpec
+from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
 from padsum.learning.plugins.failures import FailureEvidence
 from padsum.learning.signed_job import Count, SignedJob
 from padsum.protocol.costs import Amount, JobId, RoundCost, Split
@@ -22,7 +22,6 @@ RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"
 FORMAT_VERSION: Final = 6
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
-MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
 COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of costs.
 # A hospital's later uploads on one version have falling weights, so all of them cost less than 6 rounds together.
 FULL_WEIGHT_ATTEMPT_COUNT: Final = 3

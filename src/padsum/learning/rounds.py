@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import Final, TypeAlias
 
+import numpy as np
 from msgspec.structs import replace
 
 from padsum.learning import bounded_statistics, encoding
@@ -11,6 +12,7 @@ from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation,
 from padsum.learning.feature_statistic.estimate import estimate_statistic
 from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost
 from padsum.learning.feature_statistic.rounds import adopt_statistic
+from padsum.learning.final import subgroups
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.plugins import failures
 from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
@@ -129,8 +131,13 @@ def _apply_vote(
 
 def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    subgroup_sum = None
+    if base.kind == "test" and base.job.subgroups:
+        values, group_values = np.split(values, [-subgroups.count_values(base.job)])
+        subgroup_sum = subgroups.build_sum(base.job, group_values, deviation)
+        values, deviation = values / subgroups.PART_SCALE, deviation / subgroups.PART_SCALE
     data = values.astype("<f4").tobytes()
-    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation)
+    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation, subgroups=subgroup_sum)
     if base.job.bounds_hospital_statistics:
         final_sum = replace(final_sum, is_auc_only=True, weight=bounded_statistics.get_split_weight(base.job, "test"))
     if base.kind == "test" and base.job.rounds == 1:

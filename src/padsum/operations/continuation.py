@@ -6,8 +6,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
-from padsum.learning.job import JobSpec, PrivacySettings
-from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS
+from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec, PrivacySettings
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.results import find_job

@@ -36,7 +36,10 @@ class NoisyCurves:
 
 def decode_balanced_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:
     """Return None for a label whose weight the noise could explain."""
-    rows, deviations = final_sum.decode_rows(COLUMN_WEIGHTS)
+    return decode_balanced_rows(*final_sum.decode_rows(COLUMN_WEIGHTS))
+
+
+def decode_balanced_rows(rows: Values, deviations: Values) -> list[NoisyCurves | None]:
     min_weight = max(MIN_WEIGHT_DEVIATIONS * deviations[0], MIN_WEIGHT)
     return [_decode_row(row, deviations) if row[0] >= min_weight else None for row in rows]
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from padsum.learning.calibration import OPERATING_POINT_NAMES, Calibration, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.final import fitting, unbalanced
-from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, merge_thresholds
+from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, decode_balanced_rows, merge_thresholds
 from padsum.learning.final.metrics import (
     INTERVAL_LEVELS,
     REPLICATE_COUNT,
@@ -30,7 +30,7 @@ _BUMP_DEVIATION: Final = 0.2
 # At a low prevalence the AUPRC depends on the negatives' far tail, which a smooth curve only extrapolates.
 _RATIO_BUMP_DEVIATION: Final = 0.1
 _AUPRC_MARGIN: Final = 1.15
-_AUC_GRID: Final = np.linspace(0, 1, 10_001)
+_GRID: Final = np.linspace(0, 1, 10_001)
 
 
 def compute_federated_metrics(
@@ -63,15 +63,53 @@ def _build_auc_metrics(auc: Estimate, prevalence: float) -> LabelMetrics:
     return LabelMetrics(estimates, {}, [], [], 0.0, 0.0, prevalence)
 
 
+def compute_subgroup_metrics(
+    final: FinalEvaluation, given_calibration: Calibration = ()
+) -> list[dict[str, dict[str, Estimate | None]]]:
+    """Return per label, by group, the AUC and the rates at the model's thresholds. One that is mostly noise is None."""
+    if final.test is None or (group_sum := final.test.subgroups) is None:
+        return []
+    rows, deviations = group_sum.decode_rows()
+    return [
+        {
+            name: _analyze_group(curves, calibration)
+            for name, curves in zip(
+                group_sum.group_names, decode_balanced_rows(rows[:, index], deviations), strict=True
+            )
+        }
+        for index, calibration in enumerate(given_calibration or fitting.fit_calibration(final))
+    ]
+
+
+def _analyze_group(curves: NoisyCurves | None, calibration: LabelCalibration | None) -> dict[str, Estimate | None]:
+    point_names = OPERATING_POINT_NAMES if calibration else ()
+    names = [f"{name}_{kind}" for kind in ("specificity", "sensitivity") for name in point_names]
+    if curves is None or curves.auc is None:
+        return dict.fromkeys(["auc", *names])
+    rates = dict(zip(names, [*curves.shares[0], *(1 - curves.shares[1])], strict=False))
+    estimates = {"auc": _estimate_auc(curves, curves.auc)} | {
+        name: _estimate_mean(curves, rate, curves.share_deviations[0], _GRID * (1 - _GRID))
+        for name, rate in _order_operating_points(rates, calibration).items()
+    }
+    return {name: item if item.high - item.low <= _MAX_WIDTH else None for name, item in estimates.items()}
+
+
 def _estimate_auc(curves: NoisyCurves, auc: float) -> Estimate:
-    """Return the AUCs that the measured `auc` is within 1.96 deviations of, as Wilson's and Fieller's intervals do."""
-    auc, farther = min(max(auc, 0.0), 1.0), np.maximum(_AUC_GRID, 1 - _AUC_GRID)
     # The larger of the two terms of Hanley and McNeil's variance (Radiology 143, 1982).
-    sampling_variance = farther**2 * (1 - farther) / (1 + farther) / curves.effective_counts[0]
-    noise_variance = curves.auc_deviation**2 + ((_AUC_GRID - 0.5) * curves.weight_deviation) ** 2
-    radii = _NORMAL_QUANTILE * np.sqrt(sampling_variance + noise_variance) + _AUC_GRID[1]
-    plausible = _AUC_GRID[np.abs(_AUC_GRID - auc) <= radii]
-    return Estimate(auc, min(float(plausible[0]), auc), max(float(plausible[-1]), auc))
+    farther = np.maximum(_GRID, 1 - _GRID)
+    return _estimate_mean(curves, auc, curves.auc_deviation, farther**2 * (1 - farther) / (1 + farther))
+
+
+def _estimate_mean(curves: NoisyCurves, value: float, deviation: float, patient_variances: Values) -> Estimate:
+    """Return the means that the measured `value` is within 1.96 deviations of, as Wilson's and Fieller's intervals do.
+
+    `patient_variances` are those of one patient's term, for each mean in _GRID.
+    """
+    value = min(max(float(value), 0.0), 1.0)
+    noise_variance = deviation**2 + ((_GRID - 0.5) * curves.weight_deviation) ** 2
+    radii = _NORMAL_QUANTILE * np.sqrt(patient_variances / curves.effective_counts[0] + noise_variance) + _GRID[1]
+    plausible = _GRID[np.abs(_GRID - value) <= radii]
+    return Estimate(value, min(float(plausible[0]), value), max(float(plausible[-1]), value))
 
 
 def _analyze_curves(

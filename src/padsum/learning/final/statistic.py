@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning import bounded_statistics
+from padsum.learning.final.subgroups import SubgroupSum
 
 THRESHOLD_COUNT: Final = 61
 COLUMN_WEIGHTS: Final = np.sqrt([0.2, 0.25, 0.05] + [0.25 / THRESHOLD_COUNT] * (2 * THRESHOLD_COUNT))
@@ -35,6 +36,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     is_balanced: bool = True
     is_auc_only: bool = False
     weight: float = bounded_statistics.TEST_WEIGHT
+    subgroups: SubgroupSum | None = None
 
     @property
     def label_count(self) -> float:

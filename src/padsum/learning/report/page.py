@@ -1,26 +1,28 @@
 """The content of a report, and its HTML page."""
 
 import statistics
-from collections.abc import Mapping
-from typing import Final
+from collections.abc import Iterator, Mapping
+from typing import Final, TypeAlias
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 import msgspec
 
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
-from padsum.learning.calibration import NEUTRAL_PREVALENCE
+from padsum.learning.calibration import NEUTRAL_PREVALENCE, OPERATING_POINT_NAMES
 from padsum.learning.curve import build_curve, find_learning_problem, format_history
-from padsum.learning.final.federated import compute_federated_metrics
+from padsum.learning.final.federated import compute_federated_metrics, compute_subgroup_metrics
 from padsum.learning.final.metrics import Estimate, LabelMetrics
-from padsum.learning.job import JobSpec
+from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
 from padsum.learning.model import GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import compute_spent_epsilon
-from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
+from padsum.learning.progress import JobProgress
 from padsum.learning.report.markup import add_element, add_table
 from padsum.learning.report.origin import JobOrigin
 from padsum.learning.report.participation import HospitalParticipation, Participation, StatisticRound
 from padsum.learning.report.plots import add_reliability_diagram, add_roc_curve
+
+SubgroupMetrics: TypeAlias = dict[str, dict[str, dict[str, Estimate | None]]]  # By label, group and metric.
 
 _STYLE: Final = (
     "body{font:15px/1.45 system-ui,sans-serif;color:#1c2530;max-width:1080px;margin:2em auto;padding:0 1em}"
@@ -43,6 +45,12 @@ _AUC_ONLY_STATEMENT: Final = (
     "This job's epsilon covers a whole hospital, so it has measured only an AUC, and no curves or calibration. Each "
     "hospital with both classes counts equally, and with at least 0.5, which overstates a useless model's AUC. The 95% "
     "intervals cover the noise only, not the sampling of patients."
+)
+_SUBGROUP_STATEMENT: Final = (
+    "From the same sum, at the same thresholds. Each figure compares patients of one group within hospitals that have "
+    "both classes in it, so two groups may weight the hospitals differently. An image without a value is in no group. "
+    "The 95% intervals are not adjusted for the number of comparisons. A figure is unavailable if its group has too "
+    "few cases for the noise."
 )
 _FORMAT2_WEIGHTING: Final = "The round is from padsum 0.2.0, which limited each class's weight per hospital. "
 _FORMAT1_STATEMENT: Final = (
@@ -69,6 +77,7 @@ class Report(msgspec.Struct, frozen=True):
     learning_problem: str | None = None
     origin: JobOrigin | None = None
     parameter_digest: str = ""
+    subgroup_metrics: SubgroupMetrics = {}
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -81,6 +90,25 @@ def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -
     prevalences = [stated.get(label, NEUTRAL_PREVALENCE) for label in labels]
     metrics = compute_federated_metrics(final, prevalences, progress.job.given_calibration)
     return dict(zip(labels, metrics, strict=True))
+
+
+def compute_subgroup_results(progress: JobProgress) -> SubgroupMetrics:
+    if (final := progress.final_evaluation) is None:
+        return {}
+    return dict(zip(progress.job.labels, compute_subgroup_metrics(final, progress.job.given_calibration), strict=False))
+
+
+def iterate_subgroup_rows(metrics: SubgroupMetrics) -> Iterator[list[str]]:
+    """Yield the headings, and then a row per label and group."""
+    names = {"auc": "AUC"} | {
+        f"{name}_{kind}": f"{kind.title()} ({name})"
+        for name in OPERATING_POINT_NAMES
+        for kind in ("sensitivity", "specificity")
+    }
+    yield ["Label", "Group", *names.values()]
+    for label, groups in metrics.items():
+        for group, estimates in groups.items():
+            yield [label, group, *(format_estimate(estimates[name]) if name in estimates else "" for name in names)]
 
 
 def build_job_report(
@@ -97,6 +125,7 @@ def build_job_report(
         feature_statistic=progress.describe_statistic(),
         learning_problem=find_learning_problem(progress),
         origin=origin,
+        subgroup_metrics=compute_subgroup_results(progress),
         parameter_digest=compute_parameter_digest(model.parameters).hex() if model.job.kind == "evaluation" else "",
     )
 
@@ -119,6 +148,11 @@ def render_page(report: Report) -> bytes:
         add_element(add_element(body, "p"), "strong", f"Warning: {report.learning_problem}.")
     if progress is not None:
         _add_federated_results(body, progress, report)
+    if report.subgroup_metrics:
+        add_element(body, "h2", "Results by subgroup")
+        add_element(body, "p", _SUBGROUP_STATEMENT)
+        headings, *rows = iterate_subgroup_rows(report.subgroup_metrics)
+        add_table(body, headings, rows)
     if report.local_metrics:
         add_element(body, "h2", "Test split of this site")
         text = (

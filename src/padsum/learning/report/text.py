@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from padsum.formatting import replace_control_characters
-from padsum.learning.report.page import Report, format_estimate
+from padsum.learning.report.page import Report, format_estimate, iterate_subgroup_rows
 
 
 def format_results(report: Report) -> str:
@@ -12,6 +12,8 @@ def format_results(report: Report) -> str:
     title = f"Results of {count} hospitals, with 95% intervals." + f" Missing: {', '.join(missing)}." * bool(missing)
     headings = "Label", "AUC", "Threshold", "Sensitivity", "Specificity"
     lines = [title, "", *_align_columns([headings, *_iterate_test_rows(report)])]
+    if report.subgroup_metrics:
+        lines += ["", *_align_columns(list(iterate_subgroup_rows(report.subgroup_metrics)))]
     return "\n".join(replace_control_characters(line).rstrip() for line in lines)
 
 
