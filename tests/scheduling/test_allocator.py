@@ -158,6 +158,13 @@ def test_paced_job_that_barely_fits_does_without_that_margin():
     assert count_rounds_by_interval(simulation, paced)[-30:] == [1] * 30
 
 
+def test_first_paced_round_takes_fewer_spares_if_it_would_otherwise_miss_its_interval():
+    paced = create_job("paced", 26, interval_s=30)
+    simulation = simulate([paced, create_job("unpaced", 1)], 60)
+
+    assert count_rounds_by_interval(simulation, paced) == [1, 1]
+
+
 def test_paced_job_accumulates_its_key_while_its_hospitals_train():
     paced = create_job("paced", 12, interval_s=30, training_s=20)
     simulation = simulate([paced, create_job("small", 1)], 60)

@@ -14,8 +14,15 @@ def compute_served_fractions(loads: Sequence[tuple[Indexes, Floats]], weights: F
     A load names its pools and the bytes per second from each. All jobs' totals rise in proportion to `weights`. A job
     stops when it has its whole load, or when one of its pools is exhausted.
     """
+    free_rates = rates.astype(float)
+    for indexes, load in loads:
+        free_rates[indexes] -= load
+    # Only these pools can be exhausted.
+    is_short = free_rates < 0
     # The level, in bytes per second and unit of weight, at which each job has its whole load.
     full_levels = np.array([max(load.sum(), 1e-9) for _, load in loads]) / weights
+    positions, rates = np.cumsum(is_short) - 1, rates[is_short]
+    loads = [(positions[indexes[is_short[indexes]]], load[is_short[indexes]]) for indexes, load in loads]
     fractions, level, free_rates = np.ones(len(loads)), 0.0, rates.astype(float)
     slopes, user_counts = np.zeros(len(rates)), np.zeros(len(rates), np.intp)
     for (indexes, load), full_level in zip(loads, full_levels, strict=True):
