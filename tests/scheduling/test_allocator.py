@@ -121,7 +121,7 @@ def test_large_paced_round_opens_early_enough_for_a_repetition_and_stops_no_unpa
 
     assert count_rounds_by_interval(simulation, paced) == [1] * 4
     assert max(item.opened_at % 60 for item in list_rounds(simulation, "paced", 120)) < 20
-    assert get_longest_gap(simulation, "small") < 10
+    assert get_longest_gap(simulation, "small") < 15
 
 
 def test_key_for_a_later_interval_leaves_room_in_a_small_store():

@@ -44,14 +44,18 @@ def build_network(table):
     return table.build_network(list(range(COUNT)), range(COUNT), (), 0.0)
 
 
-def propose_buffered_round(table, cohort_ids=None, draw_limits=None):
+def propose_buffered_round(table, cohort_ids=None, draw_limits=None, is_split=False):
     """Return the scheduler of a new job, after its first decision on empty buffers."""
     scheduler = Scheduler(POLICY, RoundSettings(interval_s=0), table)
     scheduler.usable_lifetime_s = 270.0
     scheduler.availability.set_members(range(COUNT), 0.0, cohort_ids)
     scheduler.availability.set_states(range(COUNT), HospitalState.READY, 0.0)
     for hospital_id in range(COUNT):
-        report_links(table, hospital_id, stock_bytes=0, draw_limit_bytes_per_s=(draw_limits or {}).get(hospital_id))
+        outgoing_bytes = np.zeros(COUNT - 1 - hospital_id) if is_split else None
+        draw_limit = (draw_limits or {}).get(hospital_id)
+        report_links(
+            table, hospital_id, stock_bytes=0, draw_limit_bytes_per_s=draw_limit, outgoing_bytes=outgoing_bytes
+        )
     scheduler.plan_next_round(0.0, compute_pad_bytes, compute_pad_bytes)
     return scheduler
 
@@ -183,6 +187,18 @@ def test_paced_round_does_not_move_to_the_trunk_while_it_waits_for_it():
     demand = estimate_demand(network, POLICY, RoundSettings(interval_s=9), compute_pad_bytes, None)
 
     assert demand.key_demand.layout.holder_ids == NEAR_IDS
+
+
+def test_waiting_round_keeps_the_holders_for_which_key_is_buffered():
+    table = StockTable(SharedCapacity(100_000))
+    scheduler = propose_buffered_round(table, range(12), is_split=True)
+    holder_ids = scheduler.key_demand.layout.holder_ids
+    # Another job's rounds make the devices of two of these holders expensive.
+    table.groups.subtract_pads(np.array([22]), np.array([23]), 10**8)
+    scheduler.plan_next_round(1.0, compute_pad_bytes, compute_pad_bytes)
+
+    assert scheduler.key_demand.layout.holder_ids == holder_ids
+    assert propose_buffered_round(table, range(12), is_split=True).key_demand.layout.holder_ids != holder_ids
 
 
 def test_paced_loads_add_up_per_pool():

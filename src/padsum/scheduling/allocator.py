@@ -23,7 +23,7 @@ from padsum.scheduling.shares import compute_served_fractions
 ACCUMULATION_FRACTION = 0.25
 # Jobs that get less than this part of the links' rate may borrow the key that a paced round does not need before the
 # last ACCUMULATION_FRACTION of its interval.
-MIN_RATE_FRACTION = 0.1
+MIN_RATE_FRACTION = 0.05
 
 
 class Priority(IntEnum):

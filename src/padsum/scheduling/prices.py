@@ -16,6 +16,8 @@ from padsum.scheduling.network import Floats, Mask, Network
 PRICE_EXPONENT = 32
 # Per round. One round must change a price by much less than a factor of e.
 USAGE_DECAY_FACTOR = 1 - 1 / (8 * PRICE_EXPONENT)
+# Key that hospitals have buffered for a round's holders is given up only for a period that is shorter by this factor.
+MIN_SWITCH_FACTOR = 1.1
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,12 @@ class HolderChoice:
         unused = replace(self.network, usages_s=0.0, group_usages_s=np.zeros_like(self.network.group_usages_s))
         fastest = replace(self, network=unused)._select_cheapest(can_hold)
         return fastest if self._compute_group_period(fastest) < min(cheapest_s, 2 * min_period_s) else cheapest
+
+    def is_worth_keeping(self, previous: Mask, is_holder: Mask) -> bool:
+        """Return whether the `previous` holders, for which key is buffered, are nearly as fast as `is_holder`."""
+        if previous.sum() < self.min_holder_count:
+            return False
+        return self._compute_group_period(previous) < MIN_SWITCH_FACTOR * self._compute_group_period(is_holder)
 
     def _compute_group_period(self, is_holder: Mask) -> float:
         network = self.network

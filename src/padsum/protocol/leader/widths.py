@@ -2,12 +2,19 @@
 
 from collections import deque
 from dataclasses import dataclass, field
+from typing import Annotated
 
 import msgspec
 import numpy as np
 
 from padsum.masking.task import IntegerVector, Task
-from padsum.masking.width import Magnitudes, compute_normal_magnitudes, measure_magnitudes, narrow_for_magnitudes
+from padsum.masking.width import (
+    WRAP_CAPACITIES,
+    Magnitudes,
+    compute_normal_magnitudes,
+    measure_magnitudes,
+    narrow_for_magnitudes,
+)
 from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.failures import MARGIN_DEVIATIONS
 from padsum.scheduling.striped_planner import MAX_HOLDER_COUNT
@@ -22,6 +29,15 @@ INITIAL_DEVIATION = 0.3
 # that follow by BACKOFF_FACTOR, and BACKOFF_DECAY_ROUNDS narrow rounds without one divide it again.
 BACKOFF_FACTOR = 8
 BACKOFF_DECAY_ROUNDS = 200
+
+
+class RecordedSum(msgspec.Struct, frozen=True, array_like=True):
+    task: Task
+    participant_count: Annotated[int, msgspec.Meta(gt=0)]
+    magnitudes: Annotated[
+        list[Annotated[float, msgspec.Meta(gt=0, le=1e18)]],
+        msgspec.Meta(min_length=len(WRAP_CAPACITIES), max_length=len(WRAP_CAPACITIES)),
+    ]
 
 
 @dataclass
@@ -97,6 +113,19 @@ class WidthController:
         """End the backoff of the model's `task`: links that never hold a worst-case pad would otherwise stall."""
         if task in self._histories:
             self._histories[task].remaining_wide_rounds = 0
+
+    def export_sums(self) -> list[RecordedSum]:
+        """Return the latest sums for the next leader, except those of a task that has overflowed since."""
+        return [
+            RecordedSum(task, participant_count, magnitudes.tolist())
+            for task, history in self._histories.items()
+            if history.overflow_factor == 1
+            for participant_count, magnitudes in list(history.sums)[-ENVELOPE_LENGTH:]
+        ]
+
+    def import_sums(self, sums: list[RecordedSum]) -> None:
+        for item in sums:
+            self._touch_history(item.task).sums.append((item.participant_count, np.array(item.magnitudes)))
 
     def _touch_history(self, task: Task) -> _TaskHistory:
         """Return the task's history for a change, and evict the least recently changed one."""
