@@ -40,7 +40,7 @@ def describe_lifetime_shortage(progress: JobProgress, remaining_cost: float) -> 
     epsilon = math.floor(compute_epsilon(remaining_cost, privacy.delta) * 100) / 100
     return (
         f"job.privacy.epsilon={privacy.epsilon:g} exceeds what earlier jobs have left of learning.lifetime_epsilon, "
-        f"which covers one job of epsilon={epsilon:g}"
+        f"which covers one job of epsilon={epsilon:g}; new patients renew it if imports have --stable-patient-ids"
     )
 
 
