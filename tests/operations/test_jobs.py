@@ -22,7 +22,7 @@ async def test_update_does_not_sign_settings_that_the_leader_has_invented(tmp_pa
     provision_federation(Federation(hospital_count=12, job=job), tmp_path)
     progress = create_configured_model(load_coordinator_config(tmp_path / "coordinator-0"), job).progress
     client, review_job = mock.AsyncMock(config=load_operator_config(tmp_path)), mock.Mock(side_effect=InterruptedError)
-    client.list_jobs.return_value = []
+    client.list_jobs.return_value, client.signed_roster = [], client.config.signed_roster
     invented = replace(progress, job=replace(job, rounds=2))
     for reported, error_type in ((invented, ProtocolError), (replace(invented, signed_job=None), InterruptedError)):
         client.get_progress.return_value = reported

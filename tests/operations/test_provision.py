@@ -169,7 +169,7 @@ def test_certificate_of_another_node_or_federation_is_not_installed(directory, t
 
 def test_expiry_is_announced_ahead_and_then_refused(directory):
     config = load_hospital_config(directory / "hospital-0")
-    certificate_authority = load_authority(directory).certificate_authorities["tls"]
+    certificate_authority = load_authority(directory).get_issuer("tls")
     public_key = read_private_key(config.credentials.private_key_path).public_key()
 
     def write_certificate(lifetime):

@@ -24,7 +24,7 @@ from tests.replication.test_store import LocalSource
 from tests.support.job_log import JobLog
 
 STEP_COUNT = 45
-CONFIG = SimpleNamespace(roster=SimpleNamespace(federation_name="test"), authority_public_key=b"key")
+CONFIG = SimpleNamespace(roster=SimpleNamespace(federation_name="test"), federation_key=b"key")
 
 
 class World:

@@ -13,7 +13,7 @@ from padsum.protocol.roster import SignedRoster, check_successor
 from padsum.tasks import run_until_cancelled, unwrap_task_errors
 from padsum.transport.connection import Connection
 from padsum.transport.server import serve_connections
-from padsum.transport.sessions import revoke_keys
+from padsum.transport.sessions import apply_roster
 from padsum.transport.tls import Identity, create_client_context, create_server_context
 
 MetricsServer = Callable[[Callable[[], dict[str, float]]], Awaitable[None]]
@@ -50,7 +50,7 @@ class AggregatorNode:
     def _adopt_roster(self, signed_roster: SignedRoster) -> None:
         if check_successor(self._signed_roster, signed_roster, self._config.authority_public_key):
             self._signed_roster = signed_roster
-            revoke_keys(signed_roster.roster.revoked_keys)
+            apply_roster(signed_roster)
 
 
 def _log_refusal(peer_name: str, reason: str) -> None:

@@ -31,12 +31,13 @@ def renew_certificates(
         list[str] | None, typer.Argument(metavar="[NODE]...", help="Such as hospital-7. Default: all members.")
     ] = None,
 ) -> None:
-    """At the authority: reissue certificates into DIR/renewed, and install them in the bundles that are in DIR."""
+    """At the authority: reissue certificates, and send them to their nodes through the cluster."""
     import asyncio
 
     from padsum.config.address import is_loopback
     from padsum.config.federation import require_address
-    from padsum.operations import renewal
+    from padsum.errors import PadsumError
+    from padsum.operations import renewal, rosters
     from padsum.operations.authority import load_authority
     from padsum.operations.installed_certificates import present_certificates
 
@@ -50,13 +51,22 @@ def renew_certificates(
         f"Renewed {len(renewed_names)} members for {authority.federation.certificate_lifetime_days:g} "
         f"days; {len(configs)} bundles in {directory} are updated."
     )
-    print(f"At other sites, run: padsum certificate install BUNDLE {renewal.RENEWED_DIRECTORY_NAME}/NODE.pem")
+    try:
+        rosters.require_latest_copy(authority)
+        renewal.sign_renewals(authority, renewed_names)
+        rosters.publish_roster(directory, print)
+        print("Each node installs its certificate once it has that roster.")
+    except PadsumError as error:
+        print(f"The cluster does not deliver them yet: {error}.")
+    print(f"If a node cannot connect, run: padsum certificate install BUNDLE {renewal.RENEWED_DIRECTORY_NAME}/NODE.pem")
 
 
 @app.command("install")
 def install_certificates(
     bundle_directory: BundleArgument,
-    renewed_path: Annotated[Path, typer.Argument(metavar="NODE.pem", help="A file from `padsum certificate renew`.")],
+    renewed_path: Annotated[
+        Path, typer.Argument(metavar="FILE", help="A renewed NODE.pem, or the latest roster.json.")
+    ],
 ) -> None:
     """At a site: check a renewed certificate and install it. The running daemon needs no restart."""
     import asyncio
@@ -67,7 +77,10 @@ def install_certificates(
     from padsum.transport.pem import format_time
 
     config = load_node_config(bundle_directory, NodeConfig)
-    expires_at = renewal.install_certificates(config, renewed_path)
+    if renewed_path.suffix.lower() == ".json":
+        expires_at = renewal.install_roster_certificates(config, renewed_path)
+    else:
+        expires_at = renewal.install_certificates(config, renewed_path)
     asyncio.run(present_certificates([config]))
     print(f"{config.name} is certified until {format_time(expires_at)}.")
 

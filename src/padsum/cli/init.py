@@ -11,6 +11,7 @@ def provision_bundles(
         Path, typer.Argument(metavar="FEDERATION.toml", help="The federation file; see docs/configuration.md.")
     ],
     output_directory: Annotated[Path, typer.Option("--output", "-o", metavar="DIR", help="A new or empty directory.")],
+    has_passphrase: Annotated[bool, typer.Option("--passphrase", help="Encrypt the authority's keys.")] = False,
 ) -> None:
     """Turn a federation file into one bundle per node: configuration, certificates and a systemd unit.
 
@@ -19,11 +20,13 @@ def provision_bundles(
     from padsum.config.address import is_loopback
     from padsum.config.federation import load_federation, require_address
     from padsum.config.nodes import AUTHORITY_DIRECTORY_NAME, load_operator_config
+    from padsum.operations.authority_keys import read_new_passphrase
     from padsum.operations.enrolment import read_request
     from padsum.operations.joining import get_authority_fingerprint
     from padsum.operations.provision import get_request_paths, provision_federation
 
-    federation = provision_federation(load_federation(federation_path), output_directory)
+    federation, passphrase = load_federation(federation_path), read_new_passphrase() if has_passphrase else None
+    federation = provision_federation(federation, output_directory, passphrase=passphrase)
     policy = federation.get_policy()
     print(
         f"Wrote {output_directory}: hospitals {len(federation.hospitals)}, "

@@ -33,6 +33,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Operate
     ("status", "status:show_status", "Operate"),
     ("member", "member:app", "Operate"),
+    ("authority", "authority:app", "Operate"),
     ("certificate", "certificate:app", "Operate"),
     ("site", "site:app", "Operate"),
     ("limits", "join:show_limits", "Operate"),

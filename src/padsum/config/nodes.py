@@ -31,7 +31,15 @@ from padsum.legacy.roster import derive_hub_ids
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
-from padsum.protocol.roster import Member, Roster, SignedRoster, decode_roster_file, find_conflict, verify_roster
+from padsum.protocol.roster import (
+    Member,
+    Roster,
+    SignedRoster,
+    decode_roster_file,
+    find_conflict,
+    is_replaced,
+    verify_roster,
+)
 from padsum.protocol.signing import Signer
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.settings import RoundSettings
@@ -61,6 +69,10 @@ RetentionDays = Annotated[float, Meta(ge=0, le=MAX_RETENTION_DAYS)]
 logger = logging.getLogger(__name__)
 
 
+class UnadoptedAuthorityError(ConfigError):
+    """The data directory has a roster of a later root than the bundle, which may be from an old backup."""
+
+
 def get_credentials(tls_directory: Path) -> Credentials:
     return Credentials(
         tls_directory / "authority.pem", tls_directory / "certificate.pem", tls_directory / "private-key.pem"
@@ -84,7 +96,10 @@ class EtcdSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`signed_roster` is the roster at provisioning, from roster.json; the round log may hold a later one."""
+    """`signed_roster` is the roster at provisioning, from roster.json; the round log may hold a later one.
+
+    `authority_public_key` is that of the first authority, or of the last adopted one. Rotations continue from it.
+    """
 
     role: ClassVar[Role]
 
@@ -107,6 +122,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def roster(self) -> Roster:
         return self.signed_roster.roster
+
+    @property
+    def federation_key(self) -> bytes:
+        """The first authority's key, which identifies the federation in backups and ledgers."""
+        return self.roster.authorities[0].public_key if self.roster.authorities else self.authority_public_key
 
     @property
     def credentials(self) -> Credentials:
@@ -337,8 +357,16 @@ def read_latest_roster(config: NodeConfig) -> SignedRoster:
     if (data := read_if_exists(path := config.data_directory / ROSTER_FILE_NAME)) is None:
         return config.signed_roster
     try:
-        stored = _decode_roster(path, data, config.authority_public_key)
-    except ConfigError as error:
+        if is_replaced(stored := _decode_roster(path, data, None), config.signed_roster):
+            return config.signed_roster
+        if is_replaced(config.signed_roster, stored):
+            raise UnadoptedAuthorityError(
+                f"{path} is signed by a later authority than the bundle's: run `padsum authority adopt` again"
+            )
+        verify_roster(stored, config.authority_public_key)
+    except UnadoptedAuthorityError:
+        raise
+    except (ConfigError, ProtocolError) as error:
         logger.error("the stored roster is unusable, so another node must deliver it again: %s", error)
         return config.signed_roster
     if conflict := find_conflict(config.signed_roster, stored):

@@ -26,6 +26,7 @@ from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel
 from padsum.masking.layout import choose_round_field
+from padsum.protocol.authorities import verify_succession
 from padsum.protocol.log import JobState, RosterChanged
 from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
@@ -153,7 +154,8 @@ class OperatorService:
     async def _require_current_roster(self, authority_signature: bytes, key_digest: bytes) -> None:
         """A forced recovery discards rounds, so a coordinator that may have missed a revocation must not permit it."""
         if authority_signature:
-            public_key = self._config.authority_public_key
+            succession = self.rosters.signed_roster.roster.authorities
+            public_key = verify_succession(succession, self._config.authority_public_key)
             verify_signature(public_key, "operator", key_digest, authority_signature, "the roster authority")
         elif self._count_hospitals():
             await asyncio.sleep(ROSTER_OFFER_DELAY_S)

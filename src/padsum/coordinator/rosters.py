@@ -11,7 +11,7 @@ from padsum.config.nodes import CoordinatorConfig, read_latest_roster
 from padsum.config.roster_writer import RosterWriter
 from padsum.protocol.roster import SignedRoster, check_successor, find_conflict
 from padsum.storage import FileWriter, write_durably
-from padsum.transport.sessions import revoke_etcd_serials, revoke_keys
+from padsum.transport.sessions import apply_roster
 
 logger = logging.getLogger(__name__)
 
@@ -54,5 +54,4 @@ class LatestRoster:
 
     def _apply_roster(self, signed_roster: SignedRoster) -> None:
         self._latest = signed_roster
-        revoke_keys(signed_roster.roster.revoked_keys)
-        revoke_etcd_serials(signed_roster.roster.revoked_etcd_serials)
+        apply_roster(signed_roster)

@@ -188,7 +188,7 @@ def _read_copies(config: HospitalConfig, directory: Path) -> tuple[_DatasetCopy,
     before either did, is a rehearsal, and its copies are not taken over.
     """
     next_hospital_id = read_latest_roster(config).roster.next_hospital_id
-    own = _DatasetCopy(FORMAT_VERSION, {}, config.authority_public_key.hex()[:16], config.hospital_id, next_hospital_id)
+    own = _DatasetCopy(FORMAT_VERSION, {}, config.federation_key.hex()[:16], config.hospital_id, next_hospital_id)
     copies = {own.file_name: own}
     for path in list_directory(directory, "*.json"):
         copy = read_ledger_file(path, _DatasetCopy)

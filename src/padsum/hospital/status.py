@@ -164,7 +164,7 @@ def read_stored_status(config: HospitalConfig) -> DaemonStatus:
 
 def get_status_path(config: HospitalConfig) -> str:
     """Return the URL path of the daemon's status. Another hospital that has taken over the port does not serve it."""
-    return f"/status/{config.authority_public_key.hex()}/{config.hospital_id}"
+    return f"/status/{config.federation_key.hex()}/{config.hospital_id}"
 
 
 def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state: DaemonState) -> SiteStatus:

@@ -16,6 +16,7 @@ from padsum.key_server.standard_api import StandardApi
 from padsum.keys.wire import (
     HEALTH_PATH,
     MAX_REQUEST_BYTES,
+    MAX_ROSTER_BYTES,
     ROSTER_PATH,
     ROSTER_VERSION_HEADER,
     SOCKET_CALL_PATHS,
@@ -59,8 +60,9 @@ def create_application(
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             authorize_request(request)
-            if (request.content_length or 0) > MAX_REQUEST_BYTES:
-                raise ApiError(413, f"the body has {request.content_length} bytes; the limit is {MAX_REQUEST_BYTES}")
+            limit_bytes = MAX_ROSTER_BYTES if request.path == ROSTER_PATH else MAX_REQUEST_BYTES
+            if (request.content_length or 0) > limit_bytes:
+                raise ApiError(413, f"the body has {request.content_length} bytes; the limit is {limit_bytes}")
             response = await handler(request)
         except ApiError as error:
             response = create_json_response({"message": str(error)}, error.status)
@@ -79,7 +81,8 @@ def create_application(
         return create_json_response(membership.signed_roster)
 
     async def update_roster(request: web.Request) -> web.Response:
-        signed = await read_message(request, lambda body: msgspec.json.decode(body, type=SignedRoster))
+        upload = request.clone(client_max_size=MAX_ROSTER_BYTES)
+        signed = await read_message(upload, lambda body: msgspec.json.decode(body, type=SignedRoster))
         try:
             membership.update_roster(signed)
         except ProtocolError as error:

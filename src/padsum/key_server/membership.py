@@ -8,7 +8,7 @@ from padsum.config.roster_writer import RosterWriter
 from padsum.errors import ConfigError, PadsumError
 from padsum.key_server.service import KeyService
 from padsum.protocol.roster import SignedRoster, check_successor
-from padsum.transport.sessions import revoke_keys
+from padsum.transport.sessions import apply_roster
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +36,7 @@ class Membership:
 
     def _apply_roster(self, signed: SignedRoster) -> None:
         self.signed_roster, self.roster = signed, signed.roster
-        revoke_keys(self.roster.revoked_keys)
+        apply_roster(signed)
         self._service.links.set_range(*get_shard_range(self._config, self.roster))
         self._service.links.set_hospitals(self.roster.hospital_ids, self.roster.hub_ids)
         self._service.copies.void_nonmembers(self.roster.hospital_ids)

@@ -25,7 +25,7 @@ from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
 from padsum.keys.totals import KeyTotalsFile
-from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, KeyServerHealth
+from padsum.keys.wire import HEALTH_PATH, MAX_ROSTER_BYTES, ROSTER_PATH, KeyServerHealth
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
@@ -352,7 +352,7 @@ class KeyClient:
                 source.endpoint.start_task(self._fetch_roster(source.endpoint))
 
     async def _fetch_roster(self, endpoint: Endpoint) -> None:
-        if (reply := await endpoint.send_request(ROSTER_PATH, None, MAX_REQUEST_BYTES)) is None:
+        if (reply := await endpoint.send_request(ROSTER_PATH, None, MAX_ROSTER_BYTES)) is None:
             return
         try:
             signed_roster = msgspec.json.decode(reply.body, type=SignedRoster)

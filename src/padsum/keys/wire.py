@@ -17,6 +17,8 @@ MAX_BATCH_LINKS = 4096
 MAX_VOID_ROUNDS = 64
 MAX_VOID_AFTER_S = 3600.0
 MAX_REQUEST_BYTES = 1 << 20
+# A roster of 4,096 hospitals with their renewed certificates takes 2 MB as JSON.
+MAX_ROSTER_BYTES = 4 << 20
 
 EXTENSION_PREFIX = "/padsum/v1"
 HEALTH_PATH = f"{EXTENSION_PREFIX}/health"

@@ -9,6 +9,7 @@ import os
 import platform
 import resource
 import signal
+from base64 import b64encode
 from collections.abc import Callable, Coroutine
 from typing import Any, cast
 
@@ -16,23 +17,27 @@ import uvloop
 
 from padsum.config.key_devices import check_key_ages
 from padsum.config.nodes import (
+    CONFIG_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
     HospitalConfig,
     NodeConfig,
     check_secret_permissions,
     read_latest_roster,
 )
+from padsum.config.toml import read_table
+from padsum.config.trust import install_trust
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.audit_retention import delete_old_audit_files
 from padsum.launcher.exit_timer import ExitTimer
 from padsum.launcher.logs import configure_logging
+from padsum.operations.installed_certificates import present_certificates
 from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import ValidityPeriodError, check_credentials
 from padsum.operations.site import pin_decisions
 from padsum.operations.swap import protect_pads
 from padsum.tasks import exit_scheduler
 from padsum.transport.pem import describe_expiry
-from padsum.transport.sessions import revoke_keys
+from padsum.transport.sessions import apply_roster, get_applied_roster
 from padsum.transport.tls import pin_public_key
 
 OPEN_FILE_LIMIT = 65536
@@ -86,6 +91,10 @@ def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]],
 
 def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
     """Check the bundle's credentials and limits, then call `run_daemon` and announce the certificate's expiry ahead."""
+    apply_roster(signed_roster := read_latest_roster(config))
+    # The check below names a lasting problem, and `_install_certificates` tries again.
+    with contextlib.suppress(OSError, PadsumError):
+        install_trust(config, signed_roster)
     try:
         check_credentials(config)
     except ValidityPeriodError as error:
@@ -97,7 +106,6 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         check_key_ages(config)
         limits_warning = check_limits(config)
         pin_limits(config)
-    revoke_keys(read_latest_roster(config).roster.revoked_keys)
     signing_key = _read_signing_key(config)
     if signing_key is not None:
         # Connections with a new TLS key would carry signatures and MACs of the revoked `signing_key`.
@@ -107,7 +115,8 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         for warning in filter(None, (limits_warning, swap_warning)):
             logger.warning(warning)
         stop = cast(asyncio.Task[None], asyncio.current_task()).cancel
-        watchers = list(map(asyncio.create_task, (_maintain_bundle(config), _watch_bundle(config, signing_key, stop))))
+        calls = _maintain_bundle(config), _watch_bundle(config, signing_key, stop), _install_certificates(config)
+        watchers = list(map(asyncio.create_task, calls))
         try:
             await serve()
         finally:
@@ -115,8 +124,8 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
                 watcher.cancel()
 
     run_daemon(config.name, serve_and_watch, log_level)
-    if _is_key_replaced(config, signing_key):
-        raise PadsumError(f"the keys of {config.name} have been replaced; start it again to use the new ones")
+    if change := _find_key_change(config, signing_key):
+        raise PadsumError(change)
 
 
 def _read_signing_key(config: NodeConfig) -> bytes | None:
@@ -126,13 +135,38 @@ def _read_signing_key(config: NodeConfig) -> bytes | None:
     return None
 
 
-def _is_key_replaced(config: NodeConfig, signing_key: bytes | None) -> bool:
-    return _read_signing_key(config) not in (None, signing_key)
+def _find_key_change(config: NodeConfig, signing_key: bytes | None) -> str | None:
+    if _read_signing_key(config) not in (None, signing_key):
+        return f"the keys of {config.name} have been replaced; start it again to use the new ones"
+    with contextlib.suppress(OSError, PadsumError):
+        trusted_key = read_table(config.bundle_directory / CONFIG_FILE_NAME).get("authority_public_key")
+        if trusted_key not in (None, b64encode(config.authority_public_key).decode()):
+            return f"{config.name} has adopted another authority; start it again to trust only that one"
+    return None
+
+
+async def _install_certificates(config: NodeConfig) -> None:
+    """Write the certificates that arrive in rosters into the bundle, from which each TLS context reloads them."""
+    installed = reported = None
+    while True:
+        if (signed_roster := get_applied_roster()) is not None and signed_roster is not installed:
+            try:
+                if await asyncio.to_thread(install_trust, config, signed_roster):
+                    logger.info("installed the certificates of roster version=%d", signed_roster.roster.version)
+                    await present_certificates([config])
+                installed = signed_roster
+            except (OSError, PadsumError) as error:
+                if signed_roster is not reported:
+                    logger.error(
+                        "cannot install the roster's certificates; see `padsum certificate install`: %s", error
+                    )
+                reported = signed_roster
+        await asyncio.sleep(BUNDLE_POLL_INTERVAL_S)
 
 
 async def _watch_bundle(config: NodeConfig, signing_key: bytes | None, stop: Callable[[], object]) -> None:
-    """Copy an edited `require_approval`, and call `stop` after a key replacement."""
-    while not await asyncio.to_thread(_is_key_replaced, config, signing_key):
+    """Copy an edited `require_approval`, and call `stop` after a key replacement or an adoption."""
+    while not await asyncio.to_thread(_find_key_change, config, signing_key):
         if isinstance(config, HospitalConfig):
             # The site reports unreadable decisions itself, and a failed write is repeated.
             with contextlib.suppress(OSError, PadsumError):

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.config.federation import Federation, HospitalSpec, load_federation
@@ -27,24 +26,27 @@ from padsum.config.nodes import (
     OperatorConfig,
     get_credentials,
     read_roster,
-    read_signer,
 )
 from padsum.config.toml import build_table, convert_table, encode_table, keep_site_paths, read_table
+from padsum.config.trust import encode_chain, encode_trusted
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations.addresses import list_server_endpoints
-from padsum.operations.certificates import (
-    CertificateAuthority,
-    encode_pem,
-    encode_private_key,
-    list_certified_hosts,
+from padsum.operations.authority_keys import (
+    AuthorityKeys,
+    KeyStore,
+    MissingPassphraseError,
+    generate_authority_keys,
+    write_authority_keys,
 )
+from padsum.operations.certificates import CertificateAuthority, encode_pem, list_certified_hosts
 from padsum.operations.hubs import HubChoice, choose_hubs
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
-from padsum.protocol.operators import compute_key_digest, is_read_only
+from padsum.protocol.authorities import AuthorityRecord, list_since_root
+from padsum.protocol.operators import compute_key_digest, describe_certified_key, is_issued_by, is_read_only
 from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflict, sign_roster
-from padsum.protocol.signing import Signer, generate_signing_key
+from padsum.protocol.signing import Signer
 from padsum.storage import list_directory, path_exists
-from padsum.transport.pem import read_certificate, read_certificates, read_private_key
+from padsum.transport.pem import read_certificate, read_certificates
 
 ADDED_DIRECTORY_NAME = "hospitals"
 # Release 0.4.0 kept its last roster here. After a downgrade, the earlier release signed rosters without a key record.
@@ -53,13 +55,43 @@ RECORDED_ROSTER_FILE_NAME = "recorded-roster.json"
 
 @dataclass(frozen=True)
 class Authority:
-    """`federation` is the resolved file with the servers' current addresses; the roster says who is still a member."""
+    """`federation` is the resolved file with the servers' current addresses; the roster says who is still a member.
+
+    `issuers` holds, by TLS directory name, this authority's certificate and then those of its known predecessors.
+    """
 
     directory: Path
     federation: Federation
-    certificate_authorities: dict[str, CertificateAuthority]
-    signer: Signer
+    key_store: KeyStore
+    issuers: dict[str, list[x509.Certificate]]
+    succession: tuple[AuthorityRecord, ...]
     dashboard_token: str = field(repr=False)
+
+    @property
+    def signer(self) -> Signer:
+        return self.key_store.keys.signer
+
+    @property
+    def root_public_key(self) -> bytes:
+        """The key that bundles trust. It stays the same in a rotation."""
+        return list_since_root(self.succession)[0].public_key if self.succession else self.key_store.public_key
+
+    def get_issuer(self, tls_directory_name: str) -> CertificateAuthority:
+        return CertificateAuthority(
+            self.issuers[tls_directory_name][0], self.key_store.keys.tls_keys[tls_directory_name]
+        )
+
+    def encode_trusted(self, tls_directory_name: str) -> bytes:
+        """Return a bundle's authority.pem."""
+        if self.succession:
+            return encode_trusted(tls_directory_name, self.succession)
+        return encode_pem(self.issuers[tls_directory_name][0])
+
+    def write_keys(self, transaction: Transaction) -> None:
+        write_authority_keys(transaction, self.directory, self.key_store.keys)
+        for name, certificates in self.issuers.items():
+            path = get_credentials(self.directory / name).authority_path
+            transaction.write_file(path, b"".join(map(encode_pem, certificates)))
 
     def open_transaction(self) -> AbstractContextManager[Transaction]:
         """Return a transaction over the authority's directory and the bundles beside it."""
@@ -76,22 +108,19 @@ class Authority:
         is_read_only: bool,
         etcd_serial: int,
     ) -> bytes:
-        """Return a new PEM certificate, and record it for renewal and revocation.
+        """Return a new certificate.pem, and record its certificate for renewal and revocation.
 
         etcd refuses certificates only by serial number, so one for etcd gets `etcd_serial`, which every copy can know.
         """
         serial_number = etcd_serial if tls_directory_name == ETCD_TLS_DIRECTORY_NAME else None
         lifetime = timedelta(days=self.federation.certificate_lifetime_days)
-        issuer, previous = (
-            self.certificate_authorities[tls_directory_name],
-            self.read_issued(tls_directory_name, node_name),
-        )
+        issuer, previous = self.get_issuer(tls_directory_name), self.read_issued(tls_directory_name, node_name)
         certificate = issuer.issue_certificate(
             node_name, public_key, lifetime, hosts, is_read_only=is_read_only, serial_number=serial_number
         )
         issued = map(encode_pem, (certificate, *previous))
         transaction.write_file(self._get_issued_path(tls_directory_name, node_name), b"".join(issued))
-        return encode_pem(certificate)
+        return encode_chain(certificate, tls_directory_name, self.succession)
 
     def reissue_certificate(
         self, transaction: Transaction, tls_directory_name: str, node_name: str, hosts: Iterable[str] | None = None
@@ -119,16 +148,18 @@ class Authority:
         try:
             certificates = read_certificates(path)
             for certificate in certificates:
-                certificate.verify_directly_issued_by(self.certificate_authorities[tls_directory_name].certificate)
+                if not any(is_issued_by(certificate, issuer) for issuer in self.issuers[tls_directory_name]):
+                    raise ValueError("a certificate has another issuer")
             # The parser skips a section whose label is damaged.
             if max(map(path.read_bytes().count, (b"-----BEGIN", b"-----END"))) != len(certificates):
                 raise ValueError("a section is no certificate")
-        except (ConfigError, ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        except (ConfigError, ValueError, x509.InvalidVersion):
             raise ConfigError(
                 f"{path} is damaged: restore it from a backup, or replace it with "
                 f"{tls_directory_name}/certificate.pem from the bundle of {node_name}"
             ) from None
-        return certificates
+        # A bundle's certificate.pem also holds the links between authorities.
+        return [certificate for certificate in certificates if certificate.subject != certificate.issuer]
 
     def read_issued_key(self, signed_roster: SignedRoster, node_name: str) -> IssuedKey:
         """Return the latest key of `node_name`, which another copy of the authority may have certified."""
@@ -136,7 +167,7 @@ class Authority:
             return key
         if not (issued := self.read_issued(TLS_DIRECTORY_NAME, node_name)):
             raise ConfigError(f"{self.directory} has no record of the key of {node_name}: use its latest copy")
-        return IssuedKey(node_name, compute_key_digest(issued[0]), is_read_only(issued[0]))
+        return describe_certified_key(issued[0])
 
     def require_current_key(self, signed_roster: SignedRoster, node_name: str) -> None:
         """Raise ConfigError unless the latest certificate that is recorded here is for the key in use."""
@@ -166,7 +197,21 @@ class Authority:
         )
 
     def read_roster(self) -> SignedRoster:
-        return read_roster(self.directory / ROSTER_FILE_NAME, self.signer.public_key)
+        signed_roster = read_roster(self.directory / ROSTER_FILE_NAME, self.key_store.public_key)
+        self.require_own_roster(signed_roster)
+        return signed_roster
+
+    def require_own_roster(self, signed_roster: SignedRoster) -> None:
+        """Raise ConfigError if a successor of this authority has signed it."""
+        succession = signed_roster.roster.authorities
+        if succession != self.succession[: len(succession)] or (
+            succession and self.succession[-1].public_key != self.key_store.public_key
+        ):
+            raise ConfigError(
+                f"{self.directory} holds the keys of a former authority, which roster "
+                f"version={signed_roster.roster.version} has retired: use the directory with the new keys, or if that "
+                "is lost, run `padsum authority replace`"
+            )
 
     def write_roster(self, transaction: Transaction, signed_roster: SignedRoster) -> SignedRoster:
         """Store the roster here and in the local operators' bundles. Do not publish it before the commit."""
@@ -177,9 +222,9 @@ class Authority:
     def read_recorded_roster(self) -> SignedRoster:
         """Return the latest roster, or the one before it whose key record an earlier release has dropped."""
         latest, path = self.read_roster(), self.directory / RECORDED_ROSTER_FILE_NAME
-        if latest.has_key_record or not path_exists(path):
+        if latest.has_key_record or self.succession or not path_exists(path):
             return latest
-        recorded = read_roster(path, self.signer.public_key)
+        recorded = read_roster(path, self.key_store.public_key)
         return recorded if recorded.roster.version < latest.roster.version else latest
 
     def restore_key_record(self) -> None:
@@ -246,18 +291,23 @@ class Authority:
         return self.directory / tls_directory_name / "issued" / f"{node_name}.pem"
 
 
-def create_authority(transaction: Transaction, federation_directory: Path, federation: Federation) -> Authority:
-    directory, signing_key = federation_directory / AUTHORITY_DIRECTORY_NAME, generate_signing_key()
-    issuers = {
-        name: CertificateAuthority.create_self_signed(f"{federation.name} {name} {secrets.token_hex(4)}")
-        for name in TLS_DIRECTORY_NAMES
+def create_issuers(federation: Federation, keys: AuthorityKeys) -> dict[str, x509.Certificate]:
+    """Return self-signed certificates with new names, by TLS directory name."""
+    return {
+        name: CertificateAuthority.create_self_signed(
+            f"{federation.name} {name} {secrets.token_hex(4)}", key
+        ).certificate
+        for name, key in keys.tls_keys.items()
     }
-    authority = Authority(directory, federation, issuers, Signer(signing_key), secrets.token_urlsafe(24))
-    for name, issuer in issuers.items():
-        credentials = get_credentials(directory / name)
-        transaction.write_file(credentials.authority_path, encode_pem(issuer.certificate))
-        transaction.write_file(credentials.private_key_path, encode_private_key(issuer.private_key))
-    transaction.write_file(directory / SIGNING_KEY_FILE_NAME, signing_key.hex().encode())
+
+
+def create_authority(
+    transaction: Transaction, federation_directory: Path, federation: Federation, passphrase: str | None = None
+) -> Authority:
+    directory, keys = federation_directory / AUTHORITY_DIRECTORY_NAME, generate_authority_keys(passphrase)
+    issuers = {name: [certificate] for name, certificate in create_issuers(federation, keys).items()}
+    authority = Authority(directory, federation, KeyStore(directory, keys), issuers, (), secrets.token_urlsafe(24))
+    authority.write_keys(transaction)
     transaction.write_file(directory / DASHBOARD_TOKEN_FILE_NAME, authority.dashboard_token.encode())
     authority.write_federation(transaction, federation)
     return authority
@@ -268,11 +318,14 @@ def sign_operator_key(config: OperatorConfig) -> bytes:
     directory = config.bundle_directory.parent / AUTHORITY_DIRECTORY_NAME
     if not os.access(directory / SIGNING_KEY_FILE_NAME, os.R_OK):
         return b""
-    signer = read_signer(directory / SIGNING_KEY_FILE_NAME)
+    key_store = KeyStore(directory)
     key_digest = compute_key_digest(read_certificate(config.credentials.certificate_path))
-    if read_roster(directory / ROSTER_FILE_NAME, signer.public_key).refuses_key(config.name, key_digest):
+    if read_roster(directory / ROSTER_FILE_NAME, key_store.public_key).refuses_key(config.name, key_digest):
         return b""
-    return signer.sign("operator", key_digest)
+    try:
+        return key_store.keys.signer.sign("operator", key_digest)
+    except MissingPassphraseError:
+        return b""
 
 
 def load_authority(federation_directory: Path) -> Authority:
@@ -280,14 +333,11 @@ def load_authority(federation_directory: Path) -> Authority:
     directory = federation_directory / AUTHORITY_DIRECTORY_NAME
     if not directory.is_dir():
         raise ConfigError(f"{directory} does not exist: expected the output directory of `padsum init`")
-    credentials_by_name = {name: get_credentials(directory / name) for name in TLS_DIRECTORY_NAMES}
     return Authority(
         directory,
         load_federation(directory / FEDERATION_FILE_NAME),
-        {
-            name: CertificateAuthority(read_certificate(paths.authority_path), read_private_key(paths.private_key_path))
-            for name, paths in credentials_by_name.items()
-        },
-        read_signer(directory / SIGNING_KEY_FILE_NAME),
+        KeyStore(directory),
+        {name: read_certificates(get_credentials(directory / name).authority_path) for name in TLS_DIRECTORY_NAMES},
+        read_roster(directory / ROSTER_FILE_NAME).roster.authorities,
         (directory / DASHBOARD_TOKEN_FILE_NAME).read_text(),
     )

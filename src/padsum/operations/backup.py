@@ -65,7 +65,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
         position = await client.get_log_position()
         with lock_directory(output_directory):
             if is_unused_directory(output_directory):
-                name, public_key = config.roster.federation_name, config.authority_public_key
+                name, public_key = config.roster.federation_name, config.federation_key
                 write_manifest(
                     output_directory,
                     BackupManifest(FORMAT_VERSION, federation_name=name, authority_public_key=public_key),

@@ -213,6 +213,6 @@ def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
         raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BackupError(f"{path} is damaged: {error}") from None
-    if config is not None and manifest.authority_public_key != config.authority_public_key:
+    if config is not None and manifest.authority_public_key != config.federation_key:
         raise BackupError(f"{directory} is a backup of another federation, named {manifest.federation_name!r}")
     return manifest

@@ -30,7 +30,7 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
-from padsum.operations.certificates import encode_pem, encode_private_key, generate_private_key
+from padsum.operations.certificates import encode_private_key, generate_private_key
 from padsum.operations.enrolment import PublicKeys, read_request
 from padsum.operations.systemd import INSTALL_DIRECTORY, build_unit, get_unit_name
 from padsum.operations.transaction import Transaction
@@ -208,7 +208,7 @@ def _build_common_fields(authority: Authority, signed_roster: SignedRoster, node
     return _CommonFields(
         bundle_directory=bundle_directory,
         signed_roster=signed_roster,
-        authority_public_key=authority.signer.public_key,
+        authority_public_key=authority.root_public_key,
         data_directory=bundle_directory / "data",
         audit_directory=bundle_directory / "audit",
         audit_retention_days=authority.federation.audit_retention_days,
@@ -234,7 +234,7 @@ def write_bundle(
             etcd_serial=etcd_serial,
         )
         write_file(paths.certificate_path, certificate)
-        write_file(paths.authority_path, encode_pem(authority.certificate_authorities[tls_name].certificate))
+        write_file(paths.authority_path, authority.encode_trusted(tls_name))
         if tls_keys.tls_key is not None:
             write_file(paths.private_key_path, encode_private_key(tls_keys.tls_key))
     write_file(directory / ROSTER_FILE_NAME, msgspec.json.encode(config.signed_roster))

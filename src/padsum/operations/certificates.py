@@ -32,6 +32,10 @@ def encode_pem(document: x509.Certificate | x509.CertificateSigningRequest) -> b
     return document.public_bytes(serialization.Encoding.PEM)
 
 
+def encode_der(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.DER)
+
+
 def list_certified_hosts(certificate: x509.Certificate) -> list[str]:
     try:
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
@@ -51,12 +55,17 @@ class CertificateAuthority:
     private_key: PrivateKey = field(repr=False)
 
     @classmethod
-    def create_self_signed(cls, common_name: str) -> "CertificateAuthority":
-        private_key = generate_private_key()
-        subject = _build_name(common_name)
+    def create_self_signed(cls, common_name: str, private_key: PrivateKey | None = None) -> "CertificateAuthority":
+        private_key, subject = private_key or generate_private_key(), _build_name(common_name)
         builder = _start_certificate(subject, private_key.public_key(), AUTHORITY_LIFETIME, is_authority=True)
         builder = builder.issuer_name(subject).serial_number(x509.random_serial_number())
         return cls(builder.sign(private_key, hashes.SHA256()), private_key)
+
+    def certify_successor(self, public_key: ec.EllipticCurvePublicKey) -> x509.Certificate:
+        """Certify a new key for this authority's own name. Path lengths omit such a link (RFC 5280, 4.2.1.9)."""
+        return self._sign(
+            _start_certificate(self.certificate.subject, public_key, AUTHORITY_LIFETIME, is_authority=True)
+        )
 
     def issue_certificate(
         self,
@@ -76,11 +85,13 @@ class CertificateAuthority:
         if alternative_names := [_build_alternative_name(host) for host in dict.fromkeys(hosts)]:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             builder = builder.add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+        return self._sign(builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False), serial_number)
+
+    def _sign(self, builder: x509.CertificateBuilder, serial_number: int | None = None) -> x509.Certificate:
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.private_key.public_key())
         return (
             builder.issuer_name(self.certificate.subject)
             .serial_number(serial_number or x509.random_serial_number())
-            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(key_identifier, critical=False)
             .sign(self.private_key, hashes.SHA256())
         )

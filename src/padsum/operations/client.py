@@ -14,6 +14,7 @@ from padsum.config.address import parse_address
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, check_bundle_owner, read_latest_roster
 from padsum.config.site import read_site_settings
+from padsum.config.trust import install_trust
 from padsum.coordinator import requests
 from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus, UnverifiedLogError
@@ -32,7 +33,7 @@ from padsum.replication.records import LogPosition
 from padsum.storage import create_directory, write_durably
 from padsum.transport.proxy import use_proxy
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
-from padsum.transport.sessions import revoke_keys
+from padsum.transport.sessions import apply_roster
 from padsum.transport.tls import Identity, create_client_context
 
 STATUS_TIMEOUT_S = 3.0
@@ -140,7 +141,7 @@ class OperatorClient:
 
     def _apply_roster(self, signed_roster: SignedRoster) -> None:
         self.signed_roster, roster, previous = signed_roster, signed_roster.roster, self.coordinators
-        revoke_keys(roster.revoked_keys)
+        apply_roster(signed_roster)
         # After `padsum move-coordinator`, the old machine runs on for a while, and may lead.
         former_addresses = {
             endpoint.node_id: list(map(parse_address, endpoint.former_addresses))
@@ -171,11 +172,12 @@ class OperatorClient:
             latest = await self.coordinators[key].call(requests.GetLatestRoster(), SignedRoster, STATUS_TIMEOUT_S)
             if check_successor(self.signed_roster, latest, self.config.authority_public_key):
                 self._apply_roster(latest)
+                check_bundle_owner(self.config.bundle_directory)
                 if self.coordinators != previous:
                     # A later command may find none of the bundle's addresses in use.
-                    check_bundle_owner(self.config.bundle_directory)
                     create_directory(self.config.data_directory)
                     write_durably(self.config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(latest))
+                install_trust(self.config, latest)
         return self.coordinators != previous
 
     async def __aenter__(self) -> Self:
@@ -380,7 +382,8 @@ class OperatorClient:
 
     async def change_roster(self, signed_roster: SignedRoster) -> None:
         # The revocation of a coordinator starts a new generation.
-        timeout_s = GENERATION_TIMEOUT_S if signed_roster.roster.revoked_etcd_serials else None
+        roster = signed_roster.roster
+        timeout_s = GENERATION_TIMEOUT_S if roster.revoked_etcd_serials or roster.authorities else None
         await self.call_leader(requests.ChangeRoster(signed_roster), type(None), timeout_s)
 
     async def offer_roster(self, signed_roster: SignedRoster) -> None:

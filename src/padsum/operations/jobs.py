@@ -147,7 +147,7 @@ def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bo
     if (signed := progress.signed_job) is None or signed.signature is None:
         return False
     # The job of a revoked operator is signed again by an update.
-    roster = replace(client.config.roster, revoked_keys=())
+    roster = replace(client.signed_roster.roster, revoked_keys=())
     verify_operator_signature(
         signed.signature, "job", signed.content, client.config.load_authority_certificate(), roster
     )

@@ -1,6 +1,7 @@
 """At a site: installs the bundle that the authority has returned for its request."""
 
 import contextlib
+import operator
 import shutil
 from pathlib import Path
 from typing import Any
@@ -23,15 +24,16 @@ from padsum.config.nodes import (
     get_credentials,
     load_node_config,
 )
+from padsum.config.trust import encode_trusted, list_credentials
 from padsum.errors import ConfigError
+from padsum.operations.adoption import compute_fingerprint, compute_record_fingerprint
 from padsum.operations.enrolment import PENDING_DIRECTORY_NAME
 from padsum.operations.limits import Limits, get_limits, list_weaker_limits, read_accepted_limits, write_limits
-from padsum.operations.renewal import check_certificate, list_credentials
+from padsum.operations.renewal import check_certificate
 from padsum.operations.replacement import apply_move
 from padsum.operations.site import write_settings
 from padsum.operations.transaction import Transaction, open_transaction
-from padsum.protocol.operators import compute_key_digest
-from padsum.protocol.signing import compute_digest
+from padsum.protocol.authorities import list_since_root
 from padsum.storage import path_exists
 from padsum.transport.pem import read_certificate, read_private_key
 
@@ -80,16 +82,20 @@ def join_federation(
             installed_path = bundle_directory / path.relative_to(received.bundle_directory)
             if installed_path not in kept_paths:
                 transaction.write_file(installed_path, source_path.read_bytes())
+        for paths in list_credentials(received) if received.roster.authorities else ():
+            # The fingerprint covers the roster's authorities, not the received file.
+            path = bundle_directory / paths.authority_path.relative_to(received.bundle_directory)
+            transaction.write_file(path, encode_trusted(path.parent.name, received.roster.authorities))
     if key_directory != bundle_directory:
         shutil.rmtree(key_directory)
     return load_node_config(bundle_directory, NodeConfig)
 
 
-def get_authority_fingerprint(config: NodeConfig) -> str:
-    """Return a digest of both trust anchors, which the site and the authority compare over a second channel."""
-    return compute_digest(config.authority_public_key + compute_key_digest(config.load_authority_certificate())).hex()[
-        :32
-    ]
+def get_authority_fingerprint(config: NodeConfig, *, is_root: bool = False) -> str:
+    """Return that of the current authority, or of its root, which no rotation changes."""
+    if succession := list_since_root(config.roster.authorities):
+        return compute_record_fingerprint(succession[0 if is_root else -1])
+    return compute_fingerprint(config.authority_public_key, config.load_authority_certificate())
 
 
 def _find_key_directory(bundle_directory: Path, received: NodeConfig) -> Path:
@@ -111,7 +117,7 @@ def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]
     for paths in list_credentials(received):
         certificate = read_certificate(paths.certificate_path)
         check_certificate(
-            certificate, paths.certificate_path, replace(paths, private_key_path=private_key_path), received.name
+            certificate, paths.certificate_path, replace(paths, private_key_path=private_key_path), received
         )
         copied_paths += [paths.authority_path, paths.certificate_path]
         sources[paths.private_key_path] = private_key_path
@@ -142,10 +148,13 @@ def _list_kept_paths(current: NodeConfig, received: NodeConfig) -> list[Path]:
 
 
 def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory: Path | None) -> None:
-    if (current.name, get_authority_fingerprint(current)) != (received.name, get_authority_fingerprint(received)):
+    roots = {(config.name, get_authority_fingerprint(config, is_root=True)) for config in (current, received)}
+    if len(roots) > 1 or not all(map(operator.eq, current.roster.authorities, received.roster.authorities)):
+        is_adoptable = current.federation_key == received.federation_key and current.name == received.name
         raise ConfigError(
             f"{current.bundle_directory} is {current.name} of authority {get_authority_fingerprint(current)}, but "
             f"{received.bundle_directory} is {received.name} of authority {get_authority_fingerprint(received)}"
+            + ("; see `padsum authority adopt`" if is_adoptable else "")
         )
     if received.roster.version < current.roster.version:
         raise ConfigError(

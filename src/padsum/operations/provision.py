@@ -25,7 +25,10 @@ from padsum.transport.tls import parse_identity
 
 
 def provision_federation(
-    federation: Federation, output_directory: Path, port_allocator: PortAllocator | None = None
+    federation: Federation,
+    output_directory: Path,
+    port_allocator: PortAllocator | None = None,
+    passphrase: str | None = None,
 ) -> Federation:
     """Write `authority` and each node's bundle, such as `hospital-0` or `operator-admin`, into `output_directory`.
 
@@ -47,7 +50,7 @@ def provision_federation(
     try:
         with open_transaction(output_directory) as transaction:
             _require_unused(output_directory)
-            _write_bundles(transaction, create_authority(transaction, output_directory, federation))
+            _write_bundles(transaction, create_authority(transaction, output_directory, federation, passphrase))
     except BaseException:
         if is_new:
             with suppress(OSError):

@@ -1,6 +1,7 @@
 """Brings a copy of the authority directory into line with the rosters that the coordinators hold."""
 
 from collections.abc import Collection
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -19,6 +20,8 @@ def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoste
     with authority.open_transaction() as transaction:
         own = authority.read_roster()
         ordered = sorted(held_rosters, key=lambda held: held.roster.version, reverse=True)
+        for held in ordered:
+            authority.require_own_roster(held)
         forks = [held for held in ordered if find_conflict(own, held)]
         if len(forks) >= (majority := get_majority(len(authority.federation.coordinators))):
             # One coordinator must not decide the base, since it may replay a roster that the others have refused.
@@ -29,6 +32,14 @@ def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoste
         if successors := [held for held in ordered if held not in forks and held.roster.version > own.roster.version]:
             authority.write_roster(transaction, successors[0])
     return []
+
+
+def _merge_authorities(base: SignedRoster, fork: SignedRoster) -> dict[str, Any]:
+    """A rotation that only `fork` has also inherits the keys that the former authority has certified in `base`."""
+    if (other := fork.roster).authorities == base.roster.authorities:
+        return {}
+    inherited_keys = tuple(dict.fromkeys((*other.inherited_keys, *base.statement.keys)))
+    return {"authorities": other.authorities, "inherited_keys": inherited_keys, "renewals": other.renewals}
 
 
 def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
@@ -61,4 +72,5 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
         revoked_keys=tuple(sorted(digests)),
         revoked_etcd_serials=tuple(sorted(serials)),
         endpoints=tuple(endpoints),
+        **_merge_authorities(base, fork),
     )

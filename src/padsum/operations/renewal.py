@@ -5,24 +5,26 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from msgspec.structs import replace
 
 from padsum.config.address import parse_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     TLS_DIRECTORY_NAMES,
-    CoordinatorConfig,
     NodeConfig,
+    check_bundle_owner,
     load_node_config,
     read_latest_roster,
+    read_roster,
 )
+from padsum.config.trust import encode_chain, encode_trusted, install_trust, list_credentials
 from padsum.errors import ConfigError
 from padsum.operations.addresses import list_server_endpoints
 from padsum.operations.authority import Authority
-from padsum.operations.certificates import encode_pem, list_certified_hosts
+from padsum.operations.certificates import encode_der, list_certified_hosts
 from padsum.operations.transaction import open_transaction
-from padsum.protocol.operators import get_common_name
-from padsum.protocol.roster import Roster
+from padsum.protocol.operators import get_common_name, is_issued_by
+from padsum.protocol.roster import Roster, encode_renewals, find_conflict
 from padsum.storage import path_exists
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
 from padsum.transport.tls import Credentials
@@ -32,10 +34,6 @@ RENEWED_DIRECTORY_NAME = "renewed"
 
 class ValidityPeriodError(ConfigError):
     """A certificate is not valid at the time of this machine's clock."""
-
-
-def list_credentials(config: NodeConfig) -> list[Credentials]:
-    return [config.credentials, *([config.etcd_credentials] if isinstance(config, CoordinatorConfig) else [])]
 
 
 def list_member_names(authority: Authority) -> list[str]:
@@ -64,6 +62,17 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
     return renewed_names
 
 
+def sign_renewals(authority: Authority, node_names: Sequence[str]) -> None:
+    """Sign a roster that carries the latest certificates of `node_names`, and still the earlier renewals of others."""
+    with authority.open_transaction() as transaction:
+        roster, member_names = authority.read_roster().roster, set(list_member_names(authority))
+        renewals = {name: items for name, items in roster.read_renewals().items() if name in member_names}
+        for node_name in node_names:
+            records = (authority.read_issued(name, node_name) for name in TLS_DIRECTORY_NAMES)
+            renewals[node_name] = tuple(encode_der(issued[0]) for issued in records if issued)
+        authority.sign_next_roster(transaction, replace(roster, renewals=encode_renewals(renewals)))
+
+
 def _require_current_host(authority: Authority, roster: Roster, node_name: str) -> None:
     """A certificate names no port, so only another copy's move to a new host prevents a renewal."""
     for known in list_server_endpoints(authority.federation):
@@ -77,10 +86,12 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
 
     A bundle whose key is at its site gets them too, since `padsum join` copies its certificates.
     """
-    configs = []
+    configs, signed_roster = [], authority.read_roster()
     for node_name in node_names:
         if path_exists(authority.directory.parent / node_name / CONFIG_FILE_NAME):
             config = load_node_config(authority.directory.parent / node_name, NodeConfig)
+            install_trust(config, signed_roster)
+            config = load_node_config(config.bundle_directory, NodeConfig)
             renewed_path, key_path = get_renewed_path(authority, node_name), config.credentials.private_key_path
             if (
                 path_exists(key_path)
@@ -89,21 +100,41 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
                 install_certificates(config, renewed_path)
                 configs.append(config)
             else:
-                _write_certificates(config, read_certificates(renewed_path))
+                _write_certificates(config, _read_renewed(renewed_path))
     return configs
 
 
 def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
     """Check the certificates in `renewed_path`, then replace those of the bundle. Return their expiry time."""
-    certificates = read_certificates(renewed_path)
+    certificates = _read_renewed(renewed_path)
     credentials_by_issuer = _get_credentials_by_issuer(config)
     for certificate in certificates:
-        if certificate.issuer not in credentials_by_issuer:
-            raise ConfigError(f"{renewed_path} was not issued for {config.name} by this federation's authority")
-        check_certificate(certificate, renewed_path, credentials_by_issuer[certificate.issuer], config.name)
-        _check_hosts(certificate, renewed_path, credentials_by_issuer[certificate.issuer])
+        paths = credentials_by_issuer.get(certificate.issuer)
+        if paths is None or not is_issued_by(certificate, read_certificate(paths.authority_path)):
+            raise ConfigError(
+                f"{renewed_path} was not issued for {config.name} by this federation's authority; if this site has "
+                "missed a rotation, first install the authority's roster.json"
+            )
+        check_certificate(certificate, renewed_path, paths, config)
+        _check_hosts(certificate, renewed_path, paths)
     _write_certificates(config, certificates)
     return min(certificate.not_valid_after_utc for certificate in certificates)
+
+
+def install_roster_certificates(config: NodeConfig, roster_path: Path) -> datetime:
+    """Install the rotations and renewals in a roster file. Return the certificates' expiry time."""
+    signed_roster = read_roster(roster_path, config.authority_public_key)
+    if conflict := find_conflict(read_latest_roster(config), signed_roster):
+        raise ConfigError(f"{roster_path}: {conflict}")
+    check_bundle_owner(config.bundle_directory)
+    install_trust(config, signed_roster)
+    return check_credentials(load_node_config(config.bundle_directory, NodeConfig))
+
+
+def _read_renewed(path: Path) -> list[x509.Certificate]:
+    """Omit the links between authorities, which the bundle takes from its roster."""
+    certificates = read_certificates(path)
+    return [certificate for certificate in certificates if certificate.subject != certificate.issuer] or certificates
 
 
 def _get_credentials_by_issuer(config: NodeConfig) -> dict[x509.Name, Credentials]:
@@ -114,7 +145,9 @@ def _write_certificates(config: NodeConfig, certificates: Sequence[x509.Certific
     credentials_by_issuer = _get_credentials_by_issuer(config)
     with open_transaction(config.bundle_directory) as transaction:
         for certificate in certificates:
-            transaction.write_file(credentials_by_issuer[certificate.issuer].certificate_path, encode_pem(certificate))
+            if (paths := credentials_by_issuer.get(certificate.issuer)) is not None:
+                path = paths.certificate_path
+                transaction.write_file(path, encode_chain(certificate, path.parent.name, config.roster.authorities))
 
 
 def _check_hosts(certificate: x509.Certificate, path: Path, credentials: Credentials) -> None:
@@ -131,14 +164,15 @@ def _check_hosts(certificate: x509.Certificate, path: Path, credentials: Credent
         )
 
 
-def check_certificate(certificate: x509.Certificate, path: Path, credentials: Credentials, node_name: str) -> None:
-    """Raise ConfigError unless `certificate`, read from `path`, is valid now for `node_name` and its private key."""
-    if (common_name := get_common_name(certificate)) != node_name:
-        raise ConfigError(f"{path} certifies {common_name!r}; expected {node_name!r}")
-    try:
-        certificate.verify_directly_issued_by(read_certificate(credentials.authority_path))
-    except (ValueError, TypeError, InvalidSignature):
-        raise ConfigError(f"{path} was not issued by {credentials.authority_path}") from None
+def check_certificate(certificate: x509.Certificate, path: Path, credentials: Credentials, config: NodeConfig) -> None:
+    """Raise ConfigError unless `certificate`, read from `path`, is valid now for this node and its private key."""
+    if (common_name := get_common_name(certificate)) != config.name:
+        raise ConfigError(f"{path} certifies {common_name!r}; expected {config.name!r}")
+    issuers = read_certificates(credentials.authority_path)
+    if succession := config.roster.authorities:
+        issuers += x509.load_pem_x509_certificates(encode_trusted(credentials.authority_path.parent.name, succession))
+    if not any(is_issued_by(certificate, issuer) for issuer in issuers):
+        raise ConfigError(f"{path} was not issued by {credentials.authority_path}")
     if certificate.public_key() != read_private_key(credentials.private_key_path).public_key():
         raise ConfigError(f"{path} does not certify the key in {credentials.private_key_path}")
     if not certificate.not_valid_before_utc <= datetime.now(UTC) <= certificate.not_valid_after_utc:
@@ -146,6 +180,12 @@ def check_certificate(certificate: x509.Certificate, path: Path, credentials: Cr
             f"{path} is valid only from {format_time(certificate.not_valid_before_utc)} to "
             f"{format_time(certificate.not_valid_after_utc)}: check the clock, or run `padsum certificate renew`"
         )
+
+
+def has_current_certificate(config: NodeConfig) -> bool:
+    """Return False if the bundle's certificate is from a former authority."""
+    paths = config.credentials
+    return is_issued_by(read_certificate(paths.certificate_path), read_certificate(paths.authority_path))
 
 
 def check_credentials(config: NodeConfig) -> datetime:
@@ -160,6 +200,6 @@ def check_credentials(config: NodeConfig) -> datetime:
     expiry_times = []
     for credentials in list_credentials(config):
         certificate = read_certificate(credentials.certificate_path)
-        check_certificate(certificate, credentials.certificate_path, credentials, config.name)
+        check_certificate(certificate, credentials.certificate_path, credentials, config)
         expiry_times.append(certificate.not_valid_after_utc)
     return min(expiry_times)

@@ -42,8 +42,13 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
     Without `needs_majority`, a copy that too few coordinators can vouch for is accepted unless one contradicts it.
     """
     authority = load_authority(directory)
-    if is_offline:
-        return authority
+    if not is_offline:
+        require_latest_copy(authority, needs_majority=needs_majority)
+    return authority
+
+
+def require_latest_copy(authority: Authority, *, needs_majority: bool = True) -> None:
+    directory = authority.directory.parent
     own, held_rosters = authority.read_roster(), fetch_rosters(directory)
     others = [held for held in held_rosters if not _leads_to(held, own)]
     agreeing_count, majority = len(held_rosters) - len(others), get_majority(len(authority.federation.coordinators))
@@ -62,7 +67,6 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
             f"only {agreeing_count} coordinators confirm that {authority.directory} is the latest copy, so nothing was "
             "changed: repeat the command when the cluster is up, or pass --offline"
         )
-    return authority
 
 
 def open_latest_authority(directory: Path, report: Callable[[str], object], *, is_offline: bool) -> Authority:

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from cryptography.x509.oid import NameOID
 
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.roster import Roster
+from padsum.protocol.roster import IssuedKey, Roster
 from padsum.protocol.signing import Purpose, build_signed_bytes, compute_digest
 
 OPERATOR_NAME_PREFIX = "operator-"
@@ -47,6 +47,28 @@ def compute_public_key_digest(key: CertificatePublicKeyTypes) -> bytes:
     return compute_digest(key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo))
 
 
+def describe_certified_key(certificate: x509.Certificate) -> IssuedKey:
+    return IssuedKey(get_common_name(certificate), compute_key_digest(certificate), is_read_only(certificate))
+
+
+def is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+        return False
+    return True
+
+
+def is_certified(certificate: x509.Certificate, authority_certificate: x509.Certificate, roster: Roster) -> bool:
+    """`authority_certificate` applies only to a roster from before the first change of the authority."""
+    issuers = [x509.load_der_x509_certificate(record.tls_certificate) for record in roster.authorities]
+    *former, current = issuers or [authority_certificate]
+    return is_issued_by(certificate, current) or (
+        any(is_issued_by(certificate, issuer) for issuer in former)
+        and describe_certified_key(certificate) in roster.inherited_keys
+    )
+
+
 class OperatorSigner:
     def __init__(self, certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey) -> None:
         self.name = get_common_name(certificate).removeprefix(OPERATOR_NAME_PREFIX)
@@ -72,9 +94,11 @@ def verify_operator_signature(
     """
     try:
         certificate = x509.load_der_x509_certificate(signed.certificate)
-        certificate.verify_directly_issued_by(authority_certificate)
-    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
-        raise ProtocolError(f"the {purpose} signature has no certificate of this federation's authority") from None
+        is_trusted = is_certified(certificate, authority_certificate, roster)
+    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion):
+        is_trusted = False
+    if not is_trusted:
+        raise ProtocolError(f"the {purpose} signature has no certificate of this federation's authority")
     signer_name, public_key = get_common_name(certificate), certificate.public_key()
     if not signer_name.startswith(OPERATOR_NAME_PREFIX) or not isinstance(public_key, ec.EllipticCurvePublicKey):
         raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is not an operator")

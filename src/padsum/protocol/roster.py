@@ -1,12 +1,14 @@
 """The signed, versioned list of a federation's members."""
 
-from collections.abc import Iterable, Iterator
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Literal
 
 import msgspec
 
 from padsum.legacy import roster as legacy
+from padsum.protocol.authorities import AuthorityRecord, count_replacements, get_version_range, verify_succession
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.signing import Signer, compute_digest, verify_signature
 
@@ -69,6 +71,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True)
     # Sorted. Only the key links with an end at one of these hospitals exist. None: all links do.
     hub_ids: tuple[int, ...] | None = None
     sae_names: tuple[SaeName, ...] = ()
+    # Empty until the first change of the authority, and then all of them, in order.
+    authorities: tuple[AuthorityRecord, ...] = ()
+    # A former authority's certificate is valid only for these keys, so its private key can certify no other.
+    inherited_keys: tuple["IssuedKey", ...] = ()
+    # See `encode_renewals`.
+    renewals: bytes = b""
+
+    def read_renewals(self) -> dict[str, tuple[bytes, ...]]:
+        """Call this only on a verified roster."""
+        return msgspec.msgpack.decode(zlib.decompress(self.renewals), type=_Renewals) if self.renewals else {}
 
     def list_endpoints(self, role: str) -> list[Endpoint]:
         return [endpoint for endpoint in self.endpoints if endpoint.role == role]
@@ -115,6 +127,14 @@ class IssuedKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def etcd_serials(self) -> set[str]:
         return {f"{derive_etcd_serial(self.key_digest):x}"} if self.name.startswith("coordinator-") else set()
+
+
+_Renewals = dict[str, tuple[bytes, ...]]
+
+
+def encode_renewals(certificates: Mapping[str, tuple[bytes, ...]]) -> bytes:
+    """Take, by common name, the DER certificates for TLS and for etcd. Their common parts compress well."""
+    return zlib.compress(msgspec.msgpack.encode(certificates))
 
 
 def compute_name_digest(name: str) -> bytes:
@@ -207,11 +227,16 @@ def sign_roster(
 
 
 def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
+    """`authority_public_key` is that of the signer, or of a predecessor from which rotations lead to it."""
+    roster = signed.roster
+    if roster.version not in (versions := get_version_range(roster.authorities)):
+        raise ProtocolError(f"roster version={roster.version} is outside its authority's {versions}")
+    public_key = verify_succession(roster.authorities, authority_public_key)
     signatures: list[tuple[object, bytes]] = [(signed.content, signed.signature)]
     if signed.statement.format_version in legacy.FORMAT_VERSIONS:
         signatures = legacy.list_signatures(signed.content, signed.signature)
     for value, signature in signatures:
-        verify_signature(authority_public_key, "roster", value, signature, "the roster authority")
+        verify_signature(public_key, "roster", value, signature, "the roster authority")
     return signed.roster
 
 
@@ -228,28 +253,48 @@ def check_successor(current: SignedRoster, offered: SignedRoster, authority_publ
     if offered.roster.version < current.roster.version or offered == current:
         return False
     verify_roster(offered, authority_public_key)
+    if is_replaced(current, offered) and is_signed_by(current, authority_public_key):
+        raise ProtocolError(f"roster version={offered.roster.version} presents a known authority as a replacement")
     if conflict := find_conflict(current, offered):
         raise ProtocolError(f"{conflict}; two copies of the authority directory have signed rosters")
     return offered.roster.version > current.roster.version
 
 
+def is_signed_by(signed: SignedRoster, authority_public_key: bytes) -> bool:
+    try:
+        verify_roster(signed, authority_public_key)
+    except ProtocolError:
+        return False
+    return True
+
+
+def is_replaced(earlier: SignedRoster, later: SignedRoster) -> bool:
+    """Return whether the authority of `later` has replaced that of `earlier` without its endorsement."""
+    return count_replacements(earlier.roster.authorities) < count_replacements(later.roster.authorities)
+
+
 def find_conflict(first: SignedRoster, second: SignedRoster) -> str | None:
     """Return why neither roster can descend from the other, or None. The versions between them need not be known."""
     earlier, later = sorted((first, second), key=lambda signed: signed.roster.version)
+    if is_replaced(earlier, later):
+        # A replacement must be able to undo what a thief has signed. Each administrator sees the list first.
+        return None
     if earlier.roster.version == later.roster.version:
         # A release up to 0.3.0 stores a roster without its key record.
         has_equal_keys = (earlier.keys_by_name, earlier.removals) == (later.keys_by_name, later.removals)
         lacks_record = not (earlier.has_key_record and later.has_key_record)
         is_equal = (has_equal_keys or lacks_record) and earlier.roster == later.roster
         return None if is_equal else f"two different rosters have version={later.roster.version}"
-    if (change := next(_iterate_undone_changes(earlier, later), None)) is None:
+    if (change := next(iterate_undone_changes(earlier, later), None)) is None:
         return None
     return f"roster version={later.roster.version} lacks {change} in version={earlier.roster.version}"
 
 
-def _iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Iterator[str]:
+def iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Iterator[str]:
     """Each change of the authority adds to a set that never shrinks: of IDs, keys, revocations or addresses."""
     old, new = earlier.roster, later.roster
+    if old.authorities != new.authorities[: len(old.authorities)]:
+        yield "a change of the authority"
     yield from (f"the removal of hospital-{key}" for key in sorted(old.removed_ids & new.hospital_ids))
     if new.next_hospital_id < old.next_hospital_id:
         yield f"the addition of hospital-{new.next_hospital_id}"

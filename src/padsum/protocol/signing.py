@@ -13,7 +13,7 @@ from nacl.signing import SigningKey, VerifyKey
 from padsum.protocol.errors import ProtocolError
 
 # The purpose prefixes the signed bytes, so that a signature is valid for one kind of statement only.
-Purpose = Literal["roster", "entry", "job", "operator"]
+Purpose = Literal["roster", "entry", "job", "operator", "authority"]
 
 # Applied to typed values, never to received bytes. The order of a mapping is part of its value.
 encode_canonically = msgspec.msgpack.Encoder().encode
@@ -41,6 +41,9 @@ class Signer:
         self._private_key = Ed25519PrivateKey.from_private_bytes(private_key)
         self.public_key = self._private_key.public_key().public_bytes_raw()
         self._shared_keys: dict[bytes, bytes] = {}
+
+    def get_private_key(self) -> bytes:
+        return self._private_key.private_bytes_raw()
 
     def derive_shared_key(self, peer_public_key: bytes) -> bytes:
         """Return the key that only this signer and the owner of `peer_public_key` can compute.

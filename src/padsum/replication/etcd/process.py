@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.config.trust import prepare_etcd_credentials
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
@@ -20,7 +21,7 @@ from padsum.replication.etcd.relay import RelayProcess, is_host_name
 from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
 from padsum.storage import write_durably
 from padsum.transport.pem import build_revocation_list
-from padsum.transport.sessions import get_revoked_etcd_serials
+from padsum.transport.sessions import get_authority_count, get_revoked_etcd_serials
 from padsum.transport.tls import create_client_context
 
 # The election timeout is 6 round trips of 80 ms. An etcd election alone does not end the coordinator's term.
@@ -74,6 +75,7 @@ class EtcdProcess:
         self.status: EtcdStatus | None = None
         self._voter_id: str | None = None
         self._revoked_serials: frozenset[str] = frozenset()
+        self._authority_count, self._credentials = 0, config.etcd_credentials
         self._is_bootstrap = False
         # When the member last answered and knew of a leader, or None until it has.
         self._connected_at: float | None = None
@@ -114,9 +116,10 @@ class EtcdProcess:
         """Start an empty member: of a new cluster, or else as a learner of a running one. `name` is unique."""
         await self.stop()
         async with self._lock:
-            self._revoked_serials = get_revoked_etcd_serials()
+            self._revoked_serials, self._authority_count = get_revoked_etcd_serials(), get_authority_count()
+            self._credentials = await asyncio.to_thread(prepare_etcd_credentials, self._config)
             write_durably(self._config.etcd_crl_path, build_revocation_list(self._revoked_serials))
-            context = create_client_context(self._config.etcd_credentials)
+            context = create_client_context(self._credentials)
             self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
             prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
 
@@ -190,6 +193,9 @@ class EtcdProcess:
                     # etcd checks its revocation list only for new incoming connections.
                     logger.warning("replacing the etcd member, which may be connected to a revoked coordinator")
                     self.kill()
+                elif exit_code is None and self._authority_count != get_authority_count():
+                    logger.warning("replacing the etcd member, which trusts a former authority")
+                    self.kill()
             started_at = get_monotonic_time()
             await asyncio.sleep(URGENT_STATUS_INTERVAL_S)
             await wait_for_urgency(STATUS_INTERVAL_S - URGENT_STATUS_INTERVAL_S)
@@ -213,7 +219,7 @@ class EtcdProcess:
             request.cancel()
 
     def _build_command(self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool) -> list[str]:
-        settings, credentials = self._config.etcd, self._config.etcd_credentials
+        settings, credentials = self._config.etcd, self._credentials
         options = {
             "name": name,
             # No member opens the files of an earlier one, even if their deletion has failed. So a power loss cannot
