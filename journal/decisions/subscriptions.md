@@ -6,6 +6,9 @@ Commit `e95e8ab6` split the two. `0d669d50` is the first commit in which several
 | Question | Chosen | Rejected |
 |---|---|---|
 | Who gets a model | Members that subscribe after an offer without parameters. It costs a restarted hospital one round trip; a `Hello` renews subscriptions without one | The whole cohort: a site that refuses would still get the model |
+| A member whose limits refuse the job | It checks the signed statement of the offer, and does not subscribe. Before, it checked only the model that it had already got | Ending the subscription on any failed check of a model: the offer would pass, so a forged model would be fetched in a loop |
+| An `Unsubscribe` that crosses a change | The leader answers with the current offer, and renews that after the last round. Before, a refusing site showed a finished job as running | |
+| Memory of ended jobs | A site with the offer's `final_version` unsubscribes and drops the model | Trusting the durable version after a restart: the model's file can be 10 s behind it |
 | An ended job | Its last model goes only to sites that a saved round lists | Any member: it could approve after the end |
 | Fence | One per process, valid for leaders of that term and later ones, which have all earlier entries | One per subscription: a transaction per job, for no more safety. One flag per process: a deposed leader could serve an old version of a job that the process has not loaded |
 | An old log | The hospital refuses a session below its highest version of any job | Checking each job alone: a job that the log lacks would count as lost |
@@ -32,4 +35,4 @@ A hospital that has restarted, or has missed the start or end of a job, still ge
 ## Open
 
 - A hospital's arithmetic runs on its event loop, so a large job delays the others. A thread needs a queue of inputs per job, and a round that ends meanwhile must keep its pads until the thread returns, and send nothing.
-- Members keep the models of recently ended jobs in memory, and fetch them again after a restart.
+- Members fetch the last models of recently ended jobs once after each restart.

@@ -4,6 +4,7 @@ import json
 
 from padsum.config.nodes import load_hospital_config
 from padsum.hospital.metrics import encode_metrics
+from padsum.hospital.model_store import list_model_paths
 from padsum.operations.site import change_settings, decide_job, read_site_status, set_state
 from padsum.operations.site_resources import add_dataset
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster, write_dataset
@@ -43,9 +44,13 @@ def test_administrator_controls_each_job(tmp_path):
 
         write_dataset(directory := tmp_path / "adults")
         run_padsum("site", "add-dataset", reviewer.bundle_directory, "adults", directory)
-        for config in configs[1:]:
+        for config in configs[1:12] + configs[13:]:
             add_dataset(config, "adults", directory)
         wait_for_versions(member, "adults", "all")
+        assert [job.round_count for job in read_jobs(configs[12]).values()] == [0, 0]
+        assert not list_model_paths(configs[12].data_directory)
+        add_dataset(configs[12], "adults", directory)
+        wait_for_versions(configs[12], "adults", "all")
         first, second = (cluster.call_operator(lambda client, n=n: client.get_progress(n)).statistic for n in (1, 2))
         assert first == second is not None
         assert list(read_jobs(outsider)) == ["all"]

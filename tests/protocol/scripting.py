@@ -49,12 +49,13 @@ class Encoder(learning.Contributor):
 
 
 class Host:
-    """`abstentions` is by job ID, or None for all jobs."""
+    """`abstentions` is by job ID, or None for all jobs. `refusals` is by job ID."""
 
     import_id = ""
 
     def __init__(self, script, encoder):
         self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
+        self.refusals = {}
 
     def load_model(self, data):
         return self._script.load_model(data)
@@ -64,6 +65,9 @@ class Host:
 
     def get_abstention(self, job):
         return self.abstentions.get(job and job.job_id) or self.abstentions.get(None)
+
+    def find_refusal(self, job):
+        return self.refusals.get(job.job_id, "")
 
     def get_import_id(self, job):
         return self.import_id

@@ -7,7 +7,7 @@ from padsum.events import MessageRefused
 from padsum.protocol import log
 from padsum.protocol.aggregate import MAX_VALUE_COUNT
 from padsum.protocol.hospital import round_table
-from padsum.protocol.messages import HolderProbe, JobOffer, ModelSnapshot, Publish, Subscribe
+from padsum.protocol.messages import HolderProbe, JobOffer, ModelSnapshot, Publish, Subscribe, Unsubscribe
 from padsum.protocol.round_messages import Acknowledge, Confirm, Decline, Open, Response, Upload
 from tests.protocol.jobs import JobScript
 
@@ -69,6 +69,47 @@ def test_member_gets_models_only_while_it_consents(abstention):
     assert not script.get_events(MessageRefused)
 
 
+def test_member_whose_limits_refuse_the_job_gets_no_model():
+    script = JobScript()
+    script.hosts[3].refusals["a"] = script.hosts[4].refusals["a"] = "no data set"
+    script.start_job("a", planned_round_count=30)
+    script.save_rounds(3, "a")
+    assert script.get_recipient_ids(Publish | ModelSnapshot, "a").isdisjoint({3, 4})
+    assert script.leader.jobs["a"].subscriptions.refusals[3].problem == "no data set"
+
+    script.hosts[4].refusals.clear()
+    script.hospitals[4].recheck_jobs()
+    script.run_until(lambda: "a" not in script.hospitals[3].jobs)
+    assert script.state.jobs["a"].is_finished and script.state.jobs["a"].get_included_round_id(4)
+    assert 3 not in script.get_recipient_ids(Publish | ModelSnapshot, "a")
+
+
+def test_change_that_crosses_the_end_of_a_subscription_is_offered():
+    script = start_script()
+    script.save_rounds(2, "a")
+    script.delay_messages(Unsubscribe)
+    script.set_abstention(3, "refused", "a")
+    script.stop_job("a")
+    script.run_for(1)
+    script.delay_messages()
+    script.run_until(lambda: (offer := script.hospitals[3].jobs["a"].offer) and offer.status == "stopped")
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_members_release_the_last_model_and_do_not_fetch_it_again(is_stopped):
+    script = start_script(planned_round_count=100 if is_stopped else 3)
+    script.save_rounds(3, "a")
+    if is_stopped:
+        script.stop_job("a")
+    jobs = [script.hospitals[key].jobs["a"] for key in COHORT_IDS]
+    script.run_until(lambda: all(job.model is None for job in jobs))
+    assert {job.versions.version for job in jobs} == {script.state.jobs["a"].version}
+    script.delivered.clear()
+    script.replace_leader()
+    script.run_for(3)
+    assert script.get_recipient_ids(JobOffer, "a") and not script.get_recipient_ids(ModelSnapshot, "a")
+
+
 def test_last_model_goes_to_an_absent_participant_but_not_to_a_site_that_approves_afterwards():
     script = JobScript()
     script.set_abstention(3, "awaiting approval", "a")
@@ -78,7 +119,8 @@ def test_last_model_goes_to_an_absent_participant_but_not_to_a_site_that_approve
     script.run_until(lambda: script.state.jobs["a"].is_finished)
     script.set_abstention(3, None, "a")
     script.connect_hospital(4)
-    script.run_until(lambda: script.hospitals[4].jobs["a"].model.is_finished and "a" not in script.hospitals[3].jobs)
+    versions, final_version = script.hospitals[4].jobs["a"].versions, script.state.jobs["a"].version
+    script.run_until(lambda: versions.version == final_version and "a" not in script.hospitals[3].jobs)
     assert 3 not in script.get_recipient_ids(Publish | ModelSnapshot, "a")
 
 

@@ -12,6 +12,7 @@ from functools import partial
 from tests.simulation.federation import Simulation
 from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.recovery import RecoverySimulation
+from tests.simulation.several_jobs import SeveralJobsSimulation
 from tests.simulation.small_federations import SmallRecoverySimulation
 
 PROGRESS_INTERVAL = 1000
@@ -65,8 +66,10 @@ def main():
         "--small", action="store_true", help="that property with 10 or 11, devices, slow and hung parts"
     )
     parser.add_argument("--learning", action="store_true", help="real jobs, ledgers and consent")
+    parser.add_argument("--cohorts", action="store_true", help="several tiny jobs with their own cohorts")
     arguments = parser.parse_args()
-    base_type = JobSimulation if arguments.learning else Simulation
+    tiny_type = SeveralJobsSimulation if arguments.cohorts else Simulation
+    base_type = JobSimulation if arguments.learning else tiny_type
     recovery_type = RecoverySimulation if arguments.recovery else base_type
     create_simulation = partial(SmallRecoverySimulation if arguments.small else recovery_type, is_long=arguments.long)
     if arguments.end_seed is None:

@@ -25,6 +25,18 @@ CHECK_PRIME = 65521
 MIN_RANDOM_PAYLOAD_BYTES = 8
 
 
+# These carry a job's sums or models.
+DATA_MESSAGE_TYPES = ("Publish", "ModelSnapshot", "JobAccepted", "BlobPart")
+
+
+@dataclass(frozen=True)
+class Cohort:
+    """`excluded_ids` are the members whose own limits refuse the job."""
+
+    member_ids: frozenset
+    excluded_ids: frozenset = frozenset()
+
+
 @dataclass
 class Round:
     plan: dict
@@ -36,6 +48,10 @@ class Round:
     responses: dict = field(default_factory=dict)
     groups: tuple = ()
     confirmed_ids: set = field(default_factory=set)
+
+    @property
+    def job_id(self):
+        return self.plan["job_id"]
 
 
 @dataclass
@@ -53,6 +69,8 @@ class HospitalMemory:
 class Checker:
     def __init__(self, timeline, collusion_threshold, min_participants, keys, replica_disks):
         self.rounds = {}
+        # By job ID, as the operator has chosen it. Any other job has the whole roster.
+        self.cohorts = {}
         # Round ID -> the published RoundSaved body, and the aggregate's bytes.
         self.saved_rounds, self.aggregates = {}, {}
         self.forgotten_round_count = 0
@@ -60,16 +78,20 @@ class Checker:
         self._ever_saved_round_ids = set()
         # An operator has permitted the deletion of earlier aggregates.
         self.first_kept_round_id = 0
-        # By machine name, so a second copy of a hospital has its own.
-        self.shown_round_ids = defaultdict(int)
+        # By machine name, so a second copy of a hospital has its own, and then by job ID.
+        self.shown_round_ids = defaultdict(Counter)
+        # By machine name and job ID: the digest of the last version that it has shown or adopted.
+        self.latest_digests = {}
         self._timeline, self._keys, self._replica_disks = timeline, keys, replica_disks
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
-        self._use_counts = Counter()
-        # A real job's start or change gives the last round's ID another model. These are such pairs of ID and digest.
+        self._use_counts, self._key_job_ids = Counter(), {}
+        # A real job's start or change gives the last round's ID another model. These are those IDs and digests.
         self.changed_versions = set()
-        self._model_digests, self._saved_terms, self._beacons = {}, {}, {}
-        # By term: the rounds that its leader has closed, and the last one that its own messages show as ended.
+        # By round ID and job ID, since a new job's first version has the round ID of the latest version of any job.
+        self._model_digests = defaultdict(dict)
+        self._saved_terms, self._beacons = {}, {}
+        # By term and job ID: the rounds that its leader has closed, and the last that its messages show as ended.
         self._closed_round_ids, self._ended_round_ids = defaultdict(set), defaultdict(int)
         # When each round was first published, and when each hospital process sent its first Hello to each process.
         self._saved_times, self._hello_times = {}, {}
@@ -113,22 +135,35 @@ class Checker:
         if self.require(all(key_ids), "P2", f"{process.machine.name} subtracts a pad not fetched in {round_id=}"):
             memory.consumed_key_ids[round_id] = key_ids
 
-    def observe_version(self, process, round_id, model_digest, *, is_shown):
+    def observe_version(self, process, job_id, round_id, model_digest, *, is_shown):
         name = process.machine.name
-        previous_id = self.shown_round_ids[name]
+        previous_id = self.shown_round_ids[name][job_id]
         is_ordered = round_id > previous_id if is_shown else round_id >= previous_id
         self.require(is_ordered, "P4", f"{name} has round_id={round_id} after it showed round_id={previous_id}")
         is_changed = not is_shown and (round_id, model_digest) in self.changed_versions
-        is_consistent = is_changed or self._model_digests.setdefault(round_id, model_digest) == model_digest
+        is_consistent = is_changed or self._model_digests[round_id].setdefault(job_id, model_digest) == model_digest
         self.require(is_consistent, "P4", f"{name} has another model for round_id={round_id}")
+        self.latest_digests[name, job_id] = model_digest
         if is_shown:
-            is_saved = round_id in self._ever_saved_round_ids
+            is_saved = round_id in self._ever_saved_round_ids and self.rounds[round_id].job_id == job_id
             self.require(is_saved, "P3", f"{name} shows round_id={round_id}, which is not saved")
-            self.shown_round_ids[name] = round_id
+            self.shown_round_ids[name][job_id] = round_id
+
+    def get_shown_round_id(self, machine, job_id=None):
+        """Without `job_id`, return the latest of any job."""
+        round_ids = self.shown_round_ids[machine.name]
+        return max(round_ids.values(), default=0) if job_id is None else round_ids[job_id]
 
     def is_round_seen(self, round_id):
         """Return whether any hospital has adopted or shown that version."""
         return round_id in self._model_digests
+
+    def observe_recipient(self, recipient, message):
+        """Call this for each hospital that gets `message`."""
+        if (message_type := message["type"]) in (*DATA_MESSAGE_TYPES, "JobOffer"):
+            job_id = message["entry"]["body"]["job_id"] if message_type == "Publish" else message["job_id"]
+            detail = f"{recipient.machine.name} gets a {message_type}"
+            self._check_members([recipient.machine.node_id], job_id, detail, may_refuse=message_type == "JobOffer")
 
     def observe_message(self, sender, recipient, message):
         if message["type"] == "Hello":
@@ -145,17 +180,17 @@ class Checker:
             case "Upload":
                 self._check_upload(sender, message)
             case "Close":
-                self.rounds[message["round_id"]].groups = message["groups"]
-                self._closed_round_ids[self._beacons[sender]["term"]].add(message["round_id"])
+                (round_ := self.rounds[message["round_id"]]).groups = message["groups"]
+                self._closed_round_ids[self._beacons[sender]["term"], round_.job_id].add(message["round_id"])
                 self._check_list(message["entry"]["body"])
             case "Confirm":
                 self.rounds[message["round_id"]].confirmed_ids.add(sender.machine.node_id)
             case "Response":
                 self._check_response(sender, message)
             case "Abandon":
-                self._end_rounds(sender, message["round_id"])
+                self._end_rounds(sender, message["job_id"], message["round_id"])
             case "Publish":
-                self._end_rounds(sender, message["entry"]["body"]["round_id"])
+                self._end_rounds(sender, message["entry"]["body"]["job_id"], message["entry"]["body"]["round_id"])
                 self._check_saved_round(message["entry"])
             case "SessionAccepted":
                 self._check_fence(recipient, message["version_position"][0])
@@ -163,7 +198,7 @@ class Checker:
                 self._check_fence(recipient, message["version"]["round_id"], message["job_id"])
                 self._check_acceptance(sender, recipient, message)
             case "Status":
-                self._check_destruction(sender, message["ended_round_id"])
+                self.check_destruction(sender, message["job_id"], message["ended_round_id"])
 
     def forget_saved_rounds(self):
         """Release the rounds so far from P3, after a loss of disks beyond what it promises to survive."""
@@ -171,25 +206,44 @@ class Checker:
         for records in (self.saved_rounds, self.aggregates, self._saved_terms, self._min_acceptance_round_ids):
             records.clear()
 
-    def check_final_model(self, steps):
-        """`steps` are the (round_id, aggregate) pairs of the last leader's model."""
-        lost_ids = self.saved_rounds.keys() - dict(steps).keys()
+    def check_final_models(self, steps_by_job):
+        """A job's steps are the (round_id, aggregate) pairs of its model at the last leader."""
+        applied_ids = {round_id for steps in steps_by_job.values() for round_id, _ in steps}
+        lost_ids = self.saved_rounds.keys() - applied_ids
         self.require(not lost_ids, "P3", f"the final model lacks the saved round_ids={sorted(lost_ids)}")
-        for round_id, values in steps:
-            self._check_sum(round_id, self.rounds[round_id].participant_ids, values)
+        for job_id, steps in steps_by_job.items():
+            for round_id, values in steps:
+                round_ = self.rounds[round_id]
+                self.require(round_.job_id == job_id, "P5", f"the model of {job_id=} has another job's {round_id=}")
+                self._check_sum(round_id, round_.participant_ids, values)
         for round_id, aggregate in self.aggregates.items():
             copy_count = sum(aggregate in disk.files.values() for disk in self._replica_disks)
             is_majority = 2 * copy_count > len(self._replica_disks)
             is_released = round_id < self.first_kept_round_id
             self.require(is_majority or is_released, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
 
+    def check_destruction(self, process, job_id, ended_round_id):
+        """`process` must have zeroed its pads of the job's rounds up to `ended_round_id`."""
+        buffers_by_round = self._memories[process].buffers_by_round
+        for round_id in [
+            key for key in buffers_by_round if key <= ended_round_id and self.rounds[key].job_id == job_id
+        ]:
+            self._memories[process].fetched_key_ids.pop(round_id, None)
+            is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
+            self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
+
+    def _check_members(self, hospital_ids, job_id, detail, *, may_refuse=False):
+        if (cohort := self.cohorts.get(job_id)) is not None:
+            permitted_ids = cohort.member_ids if may_refuse else cohort.member_ids - cohort.excluded_ids
+            self.require(permitted_ids.issuperset(hospital_ids), "cohort", f"{detail} of {job_id=}, with {cohort}")
+
     def _is_leader(self, sender):
         return sender.machine.certificate_name == f"coordinator-{self._beacons[sender]['leader_id']}"
 
-    def _end_rounds(self, sender, ended_round_id):
+    def _end_rounds(self, sender, job_id, ended_round_id):
         if self._is_leader(sender):
-            term = self._beacons[sender]["term"]
-            self._ended_round_ids[term] = max(self._ended_round_ids[term], ended_round_id)
+            key = self._beacons[sender]["term"], job_id
+            self._ended_round_ids[key] = max(self._ended_round_ids[key], ended_round_id)
 
     def _check_plan(self, plan):
         round_id, policy = plan["round_id"], plan["policy"]
@@ -210,6 +264,7 @@ class Checker:
             upload,
             self._memories[process].updates[upload["manifest"][0]],
         )
+        self._check_members([hospital_id], round_.job_id, label)
         self._check_mask(round_.plan, upload["payload"], label)
         key_ids = upload["manifest"][3]
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):
@@ -302,21 +357,16 @@ class Checker:
         self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in symbols, "P1", f"{label} is not masked")
 
     def _check_use(self, process, round_id, key_ids, label):
-        now = process.get_local_time()
+        now, own_job_id = process.get_local_time(), self.rounds[round_id].job_id
         for key_id in key_ids:
             key, use = self._keys[key_id], (process.machine.node_id, key_id)
             self._use_counts[use] += 1
+            if (job_id := self._key_job_ids.setdefault(key_id, own_job_id)) != own_job_id:
+                self.require(False, "P2", f"{label} uses key of another job, {job_id=}")
             if self._use_counts[use] > 1 or key.round_id != round_id:
                 self.require(False, "P2", f"{label} reuses key of round_id={key.round_id}")
             if now > key.expires_at:
                 self.require(False, "P2", f"{label} uses key with expires_at={key.expires_at:.3f} at {now:.3f}")
-
-    def _check_destruction(self, process, ended_round_id):
-        buffers_by_round = self._memories[process].buffers_by_round
-        for round_id in [key for key in buffers_by_round if key <= ended_round_id]:
-            self._memories[process].fetched_key_ids.pop(round_id, None)
-            is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
-            self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
 
     def _check_fence(self, recipient, round_id, job_id=None):
         """A restarted hospital's disk may be old, so it may accept any version. No commit in flight is exempt here."""
@@ -333,19 +383,19 @@ class Checker:
             self._beacons[sender]["term"],
             max(acceptance["ended_round_id"], acceptance["version"]["round_id"]),
         )
-        self._end_rounds(sender, ended_id)
+        self._end_rounds(sender, job_id := acceptance["job_id"], ended_id)
         if self._is_leader(sender):
-            written_at, ended_id = self._timeline.now, self._ended_round_ids[term]
+            written_at, ended_id = self._timeline.now, self._ended_round_ids[term, job_id]
         else:
             written_at = self._hello_times[recipient, sender, term]
         # A successor can publish this leader's own last entry while this leader still awaits the reply to that commit.
-        in_flight = (min((key for key in self._closed_round_ids[term] if key > ended_id), default=None), term)
+        in_flight = (min((key for key in self._closed_round_ids[term, job_id] if key > ended_id), default=None), term)
         saved_id = max(
             (
                 round_id
                 for round_id, saved_term in self._saved_terms.items()
                 if saved_term <= term
-                and self.saved_rounds[round_id]["job_id"] == acceptance["job_id"]
+                and self.saved_rounds[round_id]["job_id"] == job_id
                 and (round_id, saved_term) != in_flight
                 and self._saved_times[round_id] < written_at
             ),
@@ -359,6 +409,7 @@ class Checker:
 
     def _check_saved_round(self, entry):
         body, round_id = entry["body"], entry["body"]["round_id"]
+        self.require(body["job_id"] == self.rounds[round_id].job_id, "P5", f"{round_id=} is saved for another job")
         if round_id in self.saved_rounds:
             self.require(self.saved_rounds[round_id] == body, "P3", f"round_id={round_id} is saved twice")
             return

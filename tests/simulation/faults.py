@@ -74,6 +74,13 @@ WEIGHTS = {
 }
 
 
+async def commit_model(term, job_id, status=None):
+    """Commit a job's current model again, as its update or its stop does."""
+    async with term.quiesce_job(job_id):
+        if (model := await term.wait_for_model(job_id)) and (job := term.leader.state.get_job(job_id)).is_active:
+            await term.commit_change(JobChanged(status or job.status, model.digest, False, job_id), model)
+
+
 class Faults:
     """`kinds` replaces the random choice of the kinds of fault."""
 
@@ -279,7 +286,7 @@ class Faults:
         copy = HospitalMachine(simulation, original.node_id, f"-copy-{self.counts['hospital_copy']}")
         copy.disk.restore(self._generator.choice([original.disk.files, *original.snapshots]))
         shown_round_ids = simulation.checker.shown_round_ids
-        shown_round_ids[copy.name] = shown_round_ids[original.name]
+        shown_round_ids[copy.name] = shown_round_ids[original.name].copy()
         copy.start()
         if self._generator.random() < 0.5:
             original.process.pause(2 * duration_s)
@@ -349,12 +356,9 @@ class Faults:
         )
 
     def inject_job_change(self, duration_s):
-        """Commit the current model again, as an operator's update of the job does."""
-
         async def change_job(machine, term):
-            async with term.quiesce_rounds():
-                model = term.leader.job.history.model
-                await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
+            if job_ids := [job_id for job_id, job in term.leader.state.jobs.items() if job.is_active]:
+                await commit_model(term, self._generator.choice(job_ids))
 
         self._run_at_leaders(change_job)
 

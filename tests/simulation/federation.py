@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from padsum.masking.policy import Policy
+from padsum.protocol.log import JobChanged
 from padsum.protocol.roster import Endpoint, Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
@@ -100,6 +101,14 @@ class Simulation:
     def load_model(self, data):
         return self.model_type(load_model(data).steps)
 
+    async def continue_job(self, leadership, models):
+        """The operator continues the job that a forced recovery has ended, as soon as a leader starts."""
+        state, model = leadership._witnesses._store.state, self.model_type()
+        if state.get_job(model.job_id).status in (None, "stopped"):
+            model = history.model if (history := await models.get_history(state, model.job_id)) else model
+            body = JobChanged("running", model.digest, model.job_id not in state.jobs, model.job_id)
+            await leadership.commit(body, [model.serialize()])
+
     def observe_generation(self, generation):
         """Only an operator's recovery releases rounds from P3. It leaves the absent replicas with old disks."""
         if generation.basis == "forced" and self.faults.is_loss_accepted and generation not in self._forced_generations:
@@ -170,7 +179,7 @@ class Simulation:
         return self.build_result(timeline.now - repaired_at)
 
     def check_final_state(self, leader):
-        self.checker.check_final_model(leader.job.history.model.steps)
+        self.checker.check_final_models({job_id: job.model.steps for job_id, job in leader.jobs.items()})
 
     def build_result(self, recovery_time_s):
         timeline, checker = self.timeline, self.checker
@@ -180,6 +189,7 @@ class Simulation:
             raise timeline.violation
         counts = Counter(
             virtual_seconds=round(timeline.now),
+            jobs=len({round_.job_id for round_ in checker.rounds.values()}),
             opened_rounds=len(checker.rounds),
             saved_rounds=len(checker.saved_rounds),
             forgotten_rounds=checker.forgotten_round_count,
@@ -191,26 +201,39 @@ class Simulation:
         return Result(self._trace.hexdigest(), recovery_time_s, counts + self.faults.counts)
 
     def _find_missing_progress(self, repaired_at):
-        """Every hospital must show a round opened after the repairs and, unless faulty, be listed in one."""
-        checker = self.checker
-        round_ids = [key for key in checker.saved_rounds if checker.rounds[key].opened_at > repaired_at]
-        listed_ids = {key for round_id in round_ids for key in checker.rounds[round_id].participant_ids}
-        idle_ids = [
-            machine.node_id
-            for machine in self.hospitals
-            if machine.node_id not in listed_ids | self.network.faulty_ids
-            or checker.shown_round_ids[machine.name] < min(round_ids, default=0)
-        ]
         states = Counter(machine.replica_state for machine in self.coordinators)
         leaders = [machine.term.leader for machine in self.coordinators if machine.term]
-        if idle_ids or states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
-            waits = [leader.storage_problem or (leader.job.wait and leader.job.wait.reason) for leader in leaders]
-            return f"replica states={dict(states)}, leader waits={waits}, no progress at hospital_ids={idle_ids}"
+        if states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
+            return f"replica states={dict(states)}, leader_count={len(leaders)}"
+        if idle_ids := self._find_idle_ids(leaders[0], repaired_at):
+            waits = {job_id: job.wait.reason for job_id, job in leaders[0].jobs.items() if job.wait}
+            return f"leader waits={leaders[0].storage_problem or waits}, no progress at hospital_ids={idle_ids}"
         return None
+
+    def _find_idle_ids(self, leader, repaired_at, job_id=None):
+        """Every member must show a round opened after the repairs and, unless faulty, be listed in one.
+
+        Without `job_id`, a round of any job counts.
+        """
+        checker, cohort = self.checker, self.checker.cohorts.get(job_id)
+        rounds = {key: checker.rounds[key] for key in checker.saved_rounds}
+        rounds = {
+            key: item for key, item in rounds.items() if item.opened_at > repaired_at and job_id in (None, item.job_id)
+        }
+        listed_ids = {key for round_ in rounds.values() for key in round_.participant_ids}
+        return [
+            machine.node_id
+            for machine in self.hospitals
+            if cohort is None or machine.node_id in cohort.member_ids
+            if machine.node_id not in listed_ids | self.network.faulty_ids
+            or checker.get_shown_round_id(machine, job_id) < min(rounds, default=0)
+        ]
 
     def _observe_frame(self, sender, recipient, frame):
         self._trace.update(f"{self.timeline.now} {sender.machine.name} {recipient.machine.name}".encode() + frame)
         if frame is self._last_frame:
+            if recipient.machine.role == "hospital" and self.checker.cohorts:
+                self.checker.observe_recipient(recipient, decode_frame(frame))
             return
         self._last_frame = frame
         if "hospital" not in (sender.machine.role, recipient.machine.role):
@@ -219,5 +242,7 @@ class Simulation:
                     self.faults.handle_trigger(trigger, sender)
         else:
             message = decode_frame(frame)
+            if recipient.machine.role == "hospital":
+                self.checker.observe_recipient(recipient, message)
             self.checker.observe_message(sender, recipient, message)
             self.faults.handle_trigger(message["type"], sender)

@@ -146,7 +146,9 @@ class HospitalMachine(Machine):
     def handle_event(self, process, event):
         if isinstance(event, events.VersionShown | events.VersionAdopted):
             is_shown = isinstance(event, events.VersionShown)
-            self.simulation.checker.observe_version(process, event.round_id, event.model_digest, is_shown=is_shown)
+            self.simulation.checker.observe_version(
+                process, event.job_id, event.round_id, event.model_digest, is_shown=is_shown
+            )
 
 
 class AggregatorMachine(Machine):

@@ -11,6 +11,8 @@ import pytest
 from padsum.protocol.log import JobChanged, RoundSaved
 from padsum.replication.errors import ReplicationError
 from padsum.replication.store import ReplicaStore
+from tests.simulation.faults import commit_model
+from tests.simulation.learning import TinyModel
 from tests.simulation.retention import list_work
 from tests.simulation.test_sequences import run_until_healthy
 
@@ -114,9 +116,7 @@ class OldDisks:
     def change_job(self):
         async def commit_change(term):
             with contextlib.suppress(ReplicationError):
-                async with term.quiesce_rounds():
-                    model = term.leader.job.history.model
-                    await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
+                await commit_model(term, TinyModel.job_id)
 
         for machine in self.simulation.coordinators:
             if machine.term is not None:

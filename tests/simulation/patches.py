@@ -17,10 +17,8 @@ from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
-from padsum.protocol.log import JobChanged
 from tests.simulation.aggregator_faults import create_faulty_uploads_type
 from tests.simulation.devices import patch_key_client
-from tests.simulation.learning import TinyModel
 
 
 class HashKey:
@@ -59,14 +57,10 @@ def _build_replacements(simulation):
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
     async def end_and_continue_job(leadership, state, models, archive):
-        """The operator continues an ended job at once. The next leader does so if this one fails in between."""
         # The simulated operator accepts any earlier model.
         models.accepted_loss = ModelLoss(remaining_digests=(mock.ANY,))
         await end_interrupted_jobs(leadership, state, models, archive)
-        if (state := leadership._witnesses._store.state).job.status in (None, "stopped"):
-            history = await models.get_history(state, state.job_id)
-            model = history.model if history else models.load_model(TinyModel().serialize())
-            await leadership.commit(JobChanged("running", model.digest, is_new_job=not history), [model.serialize()])
+        await simulation.continue_job(leadership, models)
 
     return {
         "coordinator.daemon.end_interrupted_jobs": end_and_continue_job,

@@ -40,8 +40,13 @@ def has_intact_blob(disk, digest):
     return hashlib.sha256(disk.files.get(find_blob_name(disk, digest), b"")).digest() == digest
 
 
+def _list_checkpoints(machine):
+    jobs = machine.coordinator.replica.state.jobs.values()
+    return [job.checkpoint for job in jobs if job.checkpoint.round_id and job.checkpoint.digest]
+
+
 class RetentionChecker:
-    """A disk loses an entry only to `replaced/`, and a blob only by a prune of the same log that leaves it a model."""
+    """A disk loses an entry only to `replaced/`, and a blob only by a prune of its job and log that leaves a model."""
 
     def __init__(self, timeline, checker):
         self.deleted_count = 0
@@ -81,6 +86,7 @@ class RetentionChecker:
             has_model = any(
                 item.index > entry.index and is_checkpoint(item) and self._was_intact(disk, item, pruned_at)
                 for item in work
+                if item.body.job_id == entry.body.job_id
             )
             self._require(has_model, "P3", f"{label}, and no intact checkpoint follows index={entry.index}")
 
@@ -100,7 +106,7 @@ class RetentionChecker:
                 self._entries[item.entry_hash] = item
         self._unread_writes.clear()
         for written_at, ancestor in self._prunes:
-            if entry.index < ancestor.body.checkpoint_index:
+            if entry.body.job_id == ancestor.body.job_id and entry.index < ancestor.body.checkpoint_index:
                 while ancestor.index > entry.index:
                     ancestor = self._entries[ancestor.previous_hash]
                 if ancestor == entry:
@@ -118,7 +124,7 @@ class RetentionFaults(AggregatorFaults):
         """A prune follows before the scrubber has found the damage."""
 
         def damage_and_prune(follower):
-            self._damage_blob(follower, follower.coordinator.replica.state.job.checkpoint.digest)
+            self._damage_blob(follower, self._generator.choice(_list_checkpoints(follower)).digest)
             self._continue_after(0.01, lambda: self.inject_prune(duration_s), 2)
 
         self._run_when(self._find_follower_with_checkpoint, damage_and_prune, 15.0)
@@ -168,7 +174,7 @@ class RetentionFaults(AggregatorFaults):
         coordinators = self._simulation.coordinators
         if all(machine.is_serving and machine.replica_state in ("leader", "follower") for machine in coordinators):
             followers = [machine for machine in coordinators if machine.replica_state == "follower"]
-            return next((item for item in followers if item.coordinator.replica.state.job.checkpoint.round_id), None)
+            return next((item for item in followers if _list_checkpoints(item)), None)
         return None
 
     def _damage_blob(self, machine, digest):

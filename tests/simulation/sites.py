@@ -26,6 +26,7 @@ from tests.simulation.disk import STORAGE_FUNCTIONS, Disk, DiskPath
 from tests.support.learning import build_dataset
 
 DATASET = dataclasses.replace(build_dataset(20), revision="import")
+SECOND_DATASET_NAME, SITE_WITHOUT_SECOND_DATASET = "second", 0
 AUTHORITY_KEY = ed25519.Ed25519PrivateKey.from_private_bytes(bytes(32))
 OPERATOR_KEY = ec.derive_private_key(1, ec.SECP256R1())
 
@@ -105,6 +106,8 @@ async def run_site(simulation, config, *, observer, environment):
     def create_learning_site(*arguments):
         site = open_learning_site(*arguments)
         site.datasets, simulation.ledgers[process.machine] = {"default": DATASET}, site.budget.ledger
+        if process.machine.node_id != SITE_WITHOUT_SECOND_DATASET:
+            site.datasets[SECOND_DATASET_NAME] = DATASET
         return site
 
     environment = dataclasses.replace(
@@ -135,6 +138,8 @@ def patch_sites(patch, simulation):
         for name, (original, replacement) in (replacements | {"secrets": (secrets, seeded_secrets)}).items():
             if module_name.startswith(("padsum.hospital", "padsum.learning")) and vars(module).get(name) is original:
                 patch.setattr(module, name, replacement)
+    # Under pytest, a fixture has replaced this one.
+    patch.setattr("padsum.learning.privacy.noise.secrets", seeded_secrets)
     patch.setattr(Quantizer, "quantize", quantize_observed_values)
     patch.setattr("tests.simulation.machines.run_hospital", partial(run_site, simulation))
     patch.setattr("padsum.protocol.operators._ALGORITHM", ec.ECDSA(hashes.SHA256(), deterministic_signing=True))

@@ -50,7 +50,7 @@ def run_sequence(monkeypatch, restart_files=None):
         run_until(simulation, lambda: round_ids)
         leader.process.pause(PAUSE_S)
         simulation.network.add_partition([leader], followers)
-        run_until(simulation, lambda: checker.shown_round_ids[hospital.name] >= round_ids[0], PAUSE_S)
+        run_until(simulation, lambda: checker.get_shown_round_id(hospital) >= round_ids[0], PAUSE_S)
         # The successor saves no further round, so the deposed leader lacks only the round in flight.
         [successor] = [machine for machine in followers if machine.term]
         release_rounds = successor.quiesce_rounds()

@@ -38,6 +38,11 @@ BUGS = {
             "coordinator.admission.Admission._check_budgets": return_constant([]),
         },
     ),
+    "site_without_the_data_set_subscribes": (
+        "cohort",
+        ("site_pause",),
+        {"hospital.jobs.HospitalJobs.find_refusal": return_constant("")},
+    ),
     "decisions_are_read_once": (
         "consent",
         ("site_pause", "job_refusal"),

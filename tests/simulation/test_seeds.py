@@ -34,7 +34,7 @@ def test_checker_rejects_a_shown_round_that_was_never_saved(is_recovered):
             timeline.run_until(timeline.now + 0.01)
         if is_recovered:
             checker.forget_saved_rounds()
-        checker.observe_version(simulation.hospitals[0].process, max(checker.rounds), b"", is_shown=True)
+        checker.observe_version(simulation.hospitals[0].process, "0", max(checker.rounds), b"", is_shown=True)
 
     with pytest.raises(ViolationError, match=r"P3: hospital-0 shows round_id=\d+, which is not saved"):
         Simulation(0).run(show_unsaved_round)

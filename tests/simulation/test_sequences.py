@@ -63,7 +63,7 @@ def test_deposed_leader_neither_saves_nor_confirms_a_version_for_an_empty_disk()
         run_until_sent(simulation, "Response")
         round_id = max(checker.rounds)
         leader.process.pause(15.0)
-        run_until(simulation, lambda: checker.shown_round_ids[hospital.name] > round_id, 15.0)
+        run_until(simulation, lambda: checker.get_shown_round_id(hospital) > round_id, 15.0)
         # The old leader wakes without news, and is the only coordinator that the restarted hospital reaches.
         simulation.network.add_partition(followers, [leader, hospital])
         hospital.stop()

@@ -15,7 +15,7 @@ from padsum.hospital.status import JobState, SiteJob
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust, verify_signature
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
-from padsum.learning.signed_job import JobDescription, JobStatement
+from padsum.learning.signed_job import JobDescription, JobStatement, SignedJob
 from padsum.protocol.log import JobStatus
 from padsum.protocol.messages import JobOffer
 from padsum.protocol.operators import get_common_name
@@ -44,12 +44,14 @@ def read_settings(job: GlobalModel | JobOffer) -> JobSpec | None:
     return decoded[1].job if (decoded := _decode_description(job.job_id, job.description)) else None
 
 
+def read_signed_job(job: GlobalModel | JobOffer) -> SignedJob | None:
+    if not isinstance(job, JobOffer):
+        return job.progress.signed_job
+    return decoded[0].signed_job if (decoded := _decode_description(job.job_id, job.description)) else None
+
+
 def read_approval_code(job: GlobalModel | JobOffer) -> str:
-    if isinstance(job, JobOffer):
-        signed_job = decoded[0].signed_job if (decoded := _decode_description(job.job_id, job.description)) else None
-    else:
-        signed_job = job.progress.signed_job
-    return "" if signed_job is None else compute_approval_code(signed_job.content)
+    return "" if (signed_job := read_signed_job(job)) is None else compute_approval_code(signed_job.content)
 
 
 def describe_offer(offer: JobOffer, trust: Trust) -> SiteJob | None:

@@ -9,10 +9,11 @@ from typing import cast
 
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import SiteSettings, get_dataset_directories
+from padsum.errors import PadsumError
 from padsum.events import Observer
 from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
-from padsum.hospital.job_descriptions import read_settings
+from padsum.hospital.job_descriptions import read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
 from padsum.hospital.site import Site
 from padsum.hospital.training import TrainingExecutor
@@ -54,6 +55,7 @@ class HospitalJobs:
         self._executor = TrainingExecutor(SiteSettings().training_workers, short_call_s)
         self._runners: dict[str, JobRunner] = {}
         self._active_ids: frozenset[str] = frozenset()  # The jobs with a model that have not ended.
+        self._job_costs: Mapping[str, SiteCosts] = {}
         self._update_ids = itertools.count(1)
         self._catalog: DatasetCatalog | None = None
         self._consent_revision: int | None = None
@@ -87,11 +89,22 @@ class HospitalJobs:
     def get_abstention(self, job: Model | JobOffer | None) -> Abstention | None:
         return None if self._site is None else self._site.get_abstention(cast(GlobalModel | JobOffer | None, job))
 
+    def find_refusal(self, job: Model | JobOffer) -> str:
+        """A job whose costs are closed has ended. Its last model is for the sites that have taken part."""
+        if self._site is None or self._job_costs.get(job.job_id, SiteCosts()).state != "open":
+            return ""
+        try:
+            self._runners[job.job_id].contributor.check_statement(read_signed_job(cast(GlobalModel | JobOffer, job)))
+        except PadsumError as error:
+            return str(error)
+        return ""
+
     def get_import_id(self, job: Model | JobOffer) -> str:
         settings = None if self._site is None else read_settings(cast(GlobalModel | JobOffer, job))
         return "" if settings is None else self._learning.get_import_id(job.job_id, settings)
 
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
+        self._job_costs = job_costs
         self._learning.budget.synchronize_costs(job_costs)
         self._request_recheck()
 

@@ -60,6 +60,17 @@ class JobVerifier:
     def __init__(self, trust: Trust | None) -> None:
         self.trust = trust
         self._verified_progress: JobProgress | None = None
+        self._first_progress: JobProgress | None = None
+
+    def verify_statement(self, signed_job: SignedJob | None) -> JobProgress:
+        """Return the progress of the signed job before its first round."""
+        if self._first_progress is None or self._first_progress.signed_job != signed_job:
+            statement = verify_signature(signed_job, self.trust)
+            budget = calibrate_budget(statement.job.privacy)
+            self._first_progress = JobProgress(
+                statement.job, statement.job_id, budget, statement.revision, signed_job=signed_job
+            )
+        return self._first_progress
 
     def verify_model(self, model: GlobalModel) -> None:
         progress, verified = model.progress, self._verified_progress

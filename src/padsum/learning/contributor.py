@@ -14,10 +14,7 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.admission import (
-    JobVerifier,
-    check_model_format,
-)
+from padsum.learning.admission import JobVerifier, check_model_format
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feedback import Feedback
@@ -30,9 +27,10 @@ from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_
 from padsum.learning.privacy.lifetime import get_job_scope
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.privacy.selections import SelectedPatients
-from padsum.learning.progress import RoundKind
+from padsum.learning.progress import JobProgress, RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.selected_rows import compute_on_selection
+from padsum.learning.signed_job import SignedJob
 from padsum.learning.site import LearningSite, get_feedback_path
 from padsum.learning.trainer import FloatArray, Plugin
 from padsum.learning.upload_noise import UploadNoise
@@ -102,6 +100,10 @@ class Contributor:
     def check_job(self, model: GlobalModel) -> None:
         """Raise JobRefusedError unless this hospital can take part."""
         self._select_dataset(model)
+
+    def check_statement(self, signed_job: SignedJob | None) -> None:
+        """Make those checks of `check_job` that need no model."""
+        self._check_limits(self._get_verifier().verify_statement(signed_job))
 
     def compute(self, model: GlobalModel) -> Contribution:
         """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this round."""
@@ -240,18 +242,25 @@ class Contributor:
 
     def _select_dataset(self, model: GlobalModel) -> Dataset | None:
         """Return the data set that has passed all checks of the job. The site's may be replaced at any time."""
+        self._get_verifier().verify_model(model)
+        self._revert_rejected_upload(model)
+        return self._check_limits(model.progress)
+
+    def _get_verifier(self) -> JobVerifier:
         if self._verifier.trust is not self.site.trust:
             self._verifier = JobVerifier(self.site.trust)
-        self._verifier.verify_model(model)
-        assert model.progress.signed_job is not None
-        if not self._budget.has_accepted(model.job_id, model.progress.signed_job):
-            self._verifier.check_expiry(model.progress.signed_job)
-        self._budget.accept_revision(model.progress)
-        self._revert_rejected_upload(model)
-        check_model_format(model.progress)
-        dataset = self.site.check_settings(model.job)
-        if not model.is_finished:
-            self._budget.check_admission(model.progress, get_job_scope(model.job, dataset))
+        return self._verifier
+
+    def _check_limits(self, progress: JobProgress) -> Dataset | None:
+        """`progress` is verified. Return the job's data set."""
+        assert progress.signed_job is not None
+        if not self._budget.has_accepted(progress.job_id, progress.signed_job):
+            self._verifier.check_expiry(progress.signed_job)
+        self._budget.accept_revision(progress)
+        check_model_format(progress)
+        dataset = self.site.check_settings(progress.job)
+        if not progress.is_finished:
+            self._budget.check_admission(progress, get_job_scope(progress.job, dataset))
         return dataset
 
     def _compute_result(

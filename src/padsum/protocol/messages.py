@@ -120,11 +120,13 @@ class JobOffer(BaseMessage, frozen=True):
     """Tells a member of the job's cohort what it needs for its decision, and no model. It follows each change too.
 
     `description` is the result of `Model.describe_job`. The hospital answers with Subscribe or Unsubscribe.
+    `final_version` is set once the job has ended.
     """
 
     job_id: JobId
     description: Annotated[bytes, msgspec.Meta(max_length=MAX_DESCRIPTION_BYTES)]
     status: JobStatus | None
+    final_version: ModelVersion | None = None
 
 
 class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
@@ -147,7 +149,10 @@ class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
 
 
 class Unsubscribe(BaseMessage, frozen=True):
-    """The hospital takes no sum or model of the job, and sends no update. It still holds pads."""
+    """The hospital takes no sum or model of the job, and sends no update. It still holds pads.
+
+    A subscriber gets no offers, so the leader answers it with the current one.
+    """
 
     job_id: JobId
     abstention: Abstention | None = None

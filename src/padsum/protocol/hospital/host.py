@@ -17,6 +17,12 @@ class JobHost(Protocol):
     def get_abstention(self, job: Model | JobOffer | None) -> Abstention | None:
         """Return the administrator's decision on `job`, or with None the one on all jobs."""
 
+    def find_refusal(self, job: Model | JobOffer) -> str:
+        """Return why the site's limits or resources exclude it from `job`, or an empty string.
+
+        Only the signed statement counts, so a model and its offer have the same result.
+        """
+
     def get_import_id(self, job: Model | JobOffer) -> str:
         """Return the random revision of the data set that `job` reads here, or an empty string."""
 

@@ -63,14 +63,18 @@ class JobParticipant:
     def abstention(self) -> Abstention | None:
         return self._host.get_abstention(self.offer or self.model)
 
+    @property
+    def problem(self) -> str:
+        """Why the site cannot contribute, unless that is its administrator's decision."""
+        refusal = self.subscription.refusal
+        return (refusal.problem if refusal else self.subscription.problem) or self.updates.problem
+
     def get_deadline(self, now: float) -> float:
         retry_at = self.subscription.retry_at
         return min(self.updates.get_deadline(now), retry_at if retry_at > now else math.inf)
 
     def needs_subscription(self, now: float) -> bool:
-        """A site gets a job's models only while it consents to the job. A pause does not end that consent."""
-        is_queued = self.offer is not None and self.offer.status == "queued"
-        return not is_queued and now >= self.subscription.retry_at and self.abstention in (None, "paused")
+        return self._find_refusal(now) is None
 
     def start_subscription(self, can_draw: bool, now: float) -> Subscribe:
         planned_key_bytes = {
@@ -90,9 +94,11 @@ class JobParticipant:
     def update_subscription(self, can_draw: bool, now: float) -> list[Effect]:
         """Start or end the subscription, if the site's decision or a failure asks for that."""
         subscription = self.subscription
-        if self.needs_subscription(now):
+        if (refusal := self._find_refusal(now)) is None:
             return [Send(self.start_subscription(can_draw, now))] if subscription.number is None else []
-        refusal = Unsubscribe(self.job_id, self.abstention, subscription.problem)
+        if self.model is not None and self.offer is not None and self.offer.final_version is not None:
+            # The site stores its own copy. An extension of the job would come with a whole model anyway.
+            self.versions.model, self.updates, self.computation = None, self._host.create_updates(self.job_id), None
         if refusal == subscription.refusal:
             return []
         subscription.end(refusal)
@@ -186,6 +192,31 @@ class JobParticipant:
         self._sent_status, self._has_offered_update = status, is_ready
         weight = 1.0 if model is None else updates.get_weight(model)
         return [Send(msgspec.structs.replace(status, weight=weight))]
+
+    def _find_refusal(self, now: float) -> Unsubscribe | None:
+        """Return None if the site needs the job's models.
+
+        It gets them only while it consents to the job and its own limits permit that. A pause does not end the consent.
+        """
+        subscription, offer, abstention = self.subscription, self.offer, self.abstention
+        if now < subscription.retry_at or abstention not in (None, "paused") or (offer and offer.status == "queued"):
+            return Unsubscribe(self.job_id, abstention, subscription.problem)
+        if self._has_final_version():
+            return Unsubscribe(self.job_id, abstention)
+        # Each version that a subscriber accepts has passed these checks too.
+        if (job := offer or self.model) is None or (subscription.is_accepted and not self.updates.is_job_refused):
+            return None
+        problem = "" if offer and offer.final_version else self._host.find_refusal(job)
+        return Unsubscribe(self.job_id, abstention, truncate_text(problem)) if problem else None
+
+    def _has_final_version(self) -> bool:
+        """An earlier process may not have stored the model of the durable version, so only this one counts."""
+        if self.acceptance is None:
+            return False
+        if self.offer is not None:
+            return self.offer.final_version == self.versions.version
+        is_finished = self.model is not None and self.model.is_finished
+        return self.subscription.is_accepted and (is_finished or self.acceptance.status == "stopped")
 
     def _get_ready_task_id(self, now: float) -> str:
         """Return the task for which a plan may count on an update, or an empty string."""

@@ -78,7 +78,7 @@ class Updates:
         self._update_ids = update_ids or itertools.count(1)
         self._lineage = 0
         self._retry_delay_s = FIRST_RETRY_S
-        self._is_job_refused = self._has_job_ended = False
+        self.is_job_refused = self._has_job_ended = False
         self._pending_round_id: int | None = None
         self._claimed_round_count, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
@@ -96,10 +96,10 @@ class Updates:
             self._encoder.check_job(model)
         except PadsumError as error:
             # A finished or stopped job needs no update.
-            self._is_job_refused, self.problem = True, "" if model.is_finished or self._has_job_ended else str(error)
+            self.is_job_refused, self.problem = True, "" if model.is_finished or self._has_job_ended else str(error)
         else:
-            if self._is_job_refused:
-                self._is_job_refused, self.problem = False, ""
+            if self.is_job_refused:
+                self.is_job_refused, self.problem = False, ""
 
     def handle_acceptance(self, model: Model, closed_round_count: int, has_job_ended: bool) -> None:
         self._encoder.restore_attempts(model, closed_round_count)
@@ -111,13 +111,13 @@ class Updates:
         return min((time for time in times if time > now), default=math.inf)
 
     def get_weight(self, model: Model) -> float:
-        return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
+        return 1.0 if self.is_job_refused else self._encoder.get_weight(model)
 
     def is_ready(self, model: Model, now: float) -> bool:
         update = self._pending.get(model.task.task_id)
         return (
             update is not None
-            and not self._is_job_refused
+            and not self.is_job_refused
             and (update.base_digest == model.digest or now <= update.base_current_at + self.max_staleness_s)
         )
 
@@ -134,7 +134,7 @@ class Updates:
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
         """Unless `is_pipelined`, training waits for the outcome of the last upload and starts from the next version."""
         is_busy = self._computing is not None or (self._pending_round_id is not None and not self.is_pipelined)
-        if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished:
+        if is_busy or self.is_job_refused or now < self.retry_at or model.is_finished:
             return None
         if self.can_offer(model, now, has_active_rounds=False) and not (self.is_pipelined and now >= self.successor_at):
             return None
@@ -158,7 +158,7 @@ class Updates:
             self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_S)
         elif update is not None and update.lineage == self._lineage:
             update.contribution, update.duration_s = result, now - update.started_at
-            self.problem = self.problem if self._is_job_refused else ""
+            self.problem = self.problem if self.is_job_refused else ""
             self._retry_delay_s, self.training_s = FIRST_RETRY_S, update.duration_s
             self.successor_at, self._next_successor_at = self._next_successor_at, math.inf
             self._pending.pop(update.task_id, None)

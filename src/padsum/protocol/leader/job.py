@@ -195,6 +195,9 @@ class JobCoordinator:
             effects.insert(0, Send(self._sessions.get_accepted_ids(), LogHead(entry)))
         return effects
 
+    def handle_last_round(self, state: LogState) -> list[Effect]:
+        return self._publisher.renew_offer(state.get_job(self.job_id), self._get_history())
+
     def handle_removal(self, now: float) -> list[Effect]:
         """The job has no active round."""
         self._finish_rounds(self._ended_rounds.pop_final_rounds(math.inf), now)
@@ -223,8 +226,8 @@ class JobCoordinator:
             round_.handle_disconnect(hospital_id, now)
         self._ended_rounds.handle_disconnect(hospital_id, now)
 
-    def handle_report(self, hospital_id: int, report: Status | Unsubscribe | HolderProbe) -> None:
-        subscriptions = self.subscriptions
+    def handle_report(self, hospital_id: int, report: Status | Unsubscribe | HolderProbe) -> list[Effect]:
+        subscriptions, effects = self.subscriptions, []
         match report:
             case Status() if subscription := subscriptions.by_hospital.get(hospital_id):
                 subscription.status, subscriptions.abstentions[hospital_id] = report, report.abstention
@@ -232,11 +235,13 @@ class JobCoordinator:
                 self.scheduler.availability.rows["training_s"][hospital_id] = report.training_s
                 self.planner.observe_weight(hospital_id, report.weight)
             case Unsubscribe():
+                effects = self._publisher.offer_job(subscriptions.by_hospital.keys() & {hospital_id})
                 subscriptions.add_refusal(hospital_id, report)
             case HolderProbe(_, round_id) if subscriptions.probed_round_ids.get(hospital_id) == round_id:
                 del subscriptions.probed_round_ids[hospital_id]
         self._liveness.mark_changed([hospital_id])
         self.request_poll()
+        return effects
 
     def get_upload_import_id(self, hospital_id: int) -> str:
         return self._import_ids.get(hospital_id, "")

@@ -32,14 +32,18 @@ class JobPublisher:
         member_ids = sorted(self._subscriptions.cohort_ids.intersection(hospital_ids))
         return [Send(member_ids, self._offer)] if self._offer is not None and member_ids else []
 
+    def renew_offer(self, job: JobState, history: ModelHistory) -> list[Effect]:
+        final_version = job.version if job.is_ended else None
+        self._offer = JobOffer(self._job_id, history.model.describe_job(), job.status, final_version)
+        return self.offer_job(self._list_other_ids())
+
     def publish_change(self, job: JobState, history: ModelHistory, former_member_ids: Iterable[int]) -> list[Effect]:
         """Call this once `subscriptions` has the job's new cohort."""
         subscribers, removed_ids = (
             self._subscriptions.by_hospital,
             self._sessions.select_accepted_ids(former_member_ids),
         )
-        self._offer = JobOffer(self._job_id, history.model.describe_job(), job.status)
-        effects = self.offer_job(self._list_other_ids())
+        effects = self.renew_offer(job, history)
         if removed_ids:
             effects.append(Send(removed_ids, JobRemoved(self._job_id)))
         for hospital_id, subscription in subscribers.items():
