@@ -14,6 +14,7 @@ from padsum.protocol.messages import StockLifetime
 from padsum.scheduling.allocator import KeyAllocator
 from padsum.scheduling.decisions import Wait
 from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR
+from padsum.scheduling.spreading import OpeningSpreader
 
 # A decision may take milliseconds. Messages are read between polls, also while a hundred jobs are due.
 MAX_DECISIONS_PER_POLL = 4
@@ -44,6 +45,7 @@ class RoundOpener:
         self.allocator = KeyAllocator()
         self._shared = shared
         self._round_ids = round_ids
+        self._spreader = OpeningSpreader()
         self._due_times = DeadlineQueue[str]()
         self._running_jobs: dict[str, _RunningJob] = {}
         # The jobs whose last decision lacked a stock report.
@@ -57,6 +59,7 @@ class RoundOpener:
         self._due_times.set_deadline(job_id, math.inf)
         self._running_jobs.pop(job_id, None)
         self._unreported_jobs.pop(job_id, None)
+        self._spreader.remove_job(job_id)
         self.allocator.remove_job(job_id)
 
     def handle_stock_report(self, hospital_id: int) -> None:
@@ -85,7 +88,7 @@ class RoundOpener:
         for index, job_id in enumerate(self.allocator.sort_jobs(self._due_times.pop_due_keys(now), now)):
             job = jobs[job_id]
             has_turn = index < MAX_DECISIONS_PER_POLL and now >= self._round_ids.available_at
-            if has_turn and may_open(job) and now >= job.get_slot_time():
+            if has_turn and may_open(job) and now >= max(job.get_slot_time(), self._get_open_time(job)):
                 job.planner.awaits_statistic = _awaits_statistic(job, jobs.values())
                 effects += self._plan_round(job, now)
                 job.record_delay(state, "", now)
@@ -109,8 +112,13 @@ class RoundOpener:
         if (running := self._running_jobs.get(job_id)) is None or (running.weight, running.interval_s) != schedule:
             self._running_jobs[job_id] = _RunningJob(*schedule)
             self.allocator.set_job(job_id, scheduler, schedule[0])
-        self._due_times.set_deadline(job_id, due_at if job.wait is None else scheduler.get_decision_time(job.wait))
+            self._spreader.set_job(job_id, len(scheduler.availability.cohort_ids), schedule[1])
+        decision_at = due_at if job.wait is None else scheduler.get_decision_time(job.wait)
+        self._due_times.set_deadline(job_id, max(decision_at, self._get_open_time(job)))
         return is_permitted
+
+    def _get_open_time(self, job: JobCoordinator) -> float:
+        return self._spreader.get_open_time(job.scheduler.settings.interval_s)
 
     def _update_timeout(self, job: JobCoordinator) -> list[Effect]:
         """The jobs share one stock report, which counts only the key that outlives any of their next plans."""
@@ -134,4 +142,7 @@ class RoundOpener:
         self._round_ids.assign_id(now)
         effects += job.open_round(decision, now)
         self.allocator.record_open(job_id, now)
+        layout = decision.plan.layout
+        load = len(layout.contributor_ids) + len(layout.holder_ids)
+        self._spreader.record_open(job_id, load, job.scheduler.settings.interval_s, now)
         return effects
