@@ -354,7 +354,8 @@ class Hospital:
             case Publish():
                 self._handle_publish(job, message)
             case LogHead(entry):
-                if isinstance(body := entry.body, RoundSaved):
+                # A head may be older than a subscription that has started since its round.
+                if isinstance(body := entry.body, RoundSaved) and not self.is_subscribed(body.job_id):
                     self._check_saved_list(body)
                     self._end_round(body.job_id, body.round_id)
                 self._effects.append(self._durable.persist_witness(entry))

@@ -84,7 +84,7 @@ class JobCoordinator:
         self._sessions = shared.sessions
         self._liveness = Liveness(shared.sessions, self.subscriptions, shared.traffic, self.scheduler)
         self._liveness.reset_members(now)
-        self._publisher = JobPublisher(job_id, shared.sessions, self.subscriptions)
+        self._publisher = JobPublisher(job_id, shared, self.subscriptions)
         self._ended_rounds = EndedRounds(self.subscriptions, self.timing)
         # By hospital ID, the data set that it has last reported, and that of its last upload.
         self._reported_import_ids: dict[int, str] = {}
@@ -189,7 +189,7 @@ class JobCoordinator:
         self.wait = None
         effects = self._publisher.publish_change(job, self._get_history(), self.handle_roster(state, now))
         if job.version_entry is not None and job.version_entry.index == state.index:
-            effects += self._publisher.publish_head(LogHead(job.version_entry))
+            self._shared.heads.set_head(job.version_entry, set(self.subscriptions.by_hospital))
         elif (entry := state.version_entry) and entry.index == state.index and isinstance(entry.body, JobScheduled):
             # A pause is no model version, so no other message makes the subscribers its witnesses.
             effects.insert(0, Send(self._sessions.get_accepted_ids(), LogHead(entry)))
@@ -446,4 +446,4 @@ class JobCoordinator:
         self._liveness.mark_changed([*self.subscriptions.by_hospital, *overdue_ids])
         events = self.health.record_observations(round_.observations, now)
         self._ended_rounds.add_round(round_, now)
-        return [*self._publisher.publish_outcome(round_id, outcome), *map(RecordEvent, events)]
+        return [*self._publisher.publish_outcome(round_.plan, outcome), *map(RecordEvent, events)]

@@ -1,7 +1,7 @@
 """Decides who gets one job's description, sums and models.
 
 Its cohort gets the description. Only the members that have subscribed get sums and models. Every other hospital gets
-the log entries, which hold neither.
+the head of the log, which holds neither.
 """
 
 from collections.abc import Iterable
@@ -9,10 +9,12 @@ from collections.abc import Iterable
 from padsum.protocol.costs import get_import_revision
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Effect, Send
-from padsum.protocol.leader.sessions import Session, Sessions
+from padsum.protocol.leader.sessions import Session
+from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.leader.subscriptions import Subscription, Subscriptions
 from padsum.protocol.log import JobState
 from padsum.protocol.messages import HolderProbe, JobAccepted, JobOffer, JobRemoved, LogHead, Publish, Status, Subscribe
+from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import Abandon
 
 # A returning hospital that lacks no more than this is planned for without waiting for its first Status.
@@ -22,9 +24,10 @@ MAX_QUICK_CATCH_UP_BYTES = 2**19
 class JobPublisher:
     """Methods return their effects."""
 
-    def __init__(self, job_id: str, sessions: Sessions, subscriptions: Subscriptions) -> None:
+    def __init__(self, job_id: str, shared: SharedState, subscriptions: Subscriptions) -> None:
         self._job_id = job_id
-        self._sessions = sessions
+        self._shared = shared
+        self._sessions = shared.sessions
         self._subscriptions = subscriptions
         self._offer: JobOffer | None = None
 
@@ -62,19 +65,23 @@ class JobPublisher:
         subscription = subscriptions.add_subscription(hospital_id, request)
         return self._build_catch_up(hospital_id, subscription, job, history, request.ready_task_id)
 
-    def publish_outcome(self, round_id: int, outcome: Publish | Abandon) -> list[Effect]:
+    def publish_outcome(self, plan: RoundPlan, outcome: Publish | Abandon) -> list[Effect]:
         """Call this after `Subscriptions.record_round_end`."""
+        sessions, subscriber_ids = self._sessions, self._subscriptions.by_hospital.keys()
+        informed_ids = subscriber_ids | plan.layout.member_ids
         effects: list[Effect]
         if isinstance(outcome, Abandon):
-            effects = [Send(self._sessions.get_accepted_ids(), outcome)]
+            # The next plan needs a new stock report from every hospital that reports links.
+            informed_ids.update(sessions.member_ids[: self._shared.stock.count_hubs(sessions.member_ids)])
+            effects = [Send(sessions.select_accepted_ids(informed_ids), outcome)]
         else:
-            effects = [Send(list(self._subscriptions.by_hospital), outcome), *self.publish_head(LogHead(outcome.entry))]
-        if probed_ids := [key for key, item in self._subscriptions.probed_round_ids.items() if item == round_id]:
-            effects.append(Send(probed_ids, HolderProbe(self._job_id, round_id)))
+            effects = [Send(list(subscriber_ids), outcome)]
+            if holder_ids := sessions.select_accepted_ids(informed_ids - subscriber_ids):
+                effects.append(Send(holder_ids, LogHead(outcome.entry)))
+            self._shared.heads.set_head(outcome.entry, informed_ids)
+        if probed_ids := [key for key, item in self._subscriptions.probed_round_ids.items() if item == plan.round_id]:
+            effects.append(Send(probed_ids, HolderProbe(self._job_id, plan.round_id)))
         return effects
-
-    def publish_head(self, head: LogHead) -> list[Effect]:
-        return [Send(other_ids, head)] if (other_ids := self._list_other_ids()) else []
 
     def _list_other_ids(self) -> list[int]:
         return [key for key in self._sessions.get_accepted_ids() if key not in self._subscriptions.by_hospital]

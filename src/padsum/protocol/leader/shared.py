@@ -8,6 +8,7 @@ from padsum.protocol.leader.health import HospitalHealth
 from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.traffic import Traffic
+from padsum.protocol.leader.witnesses import HeadAnnouncer
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.stock import StockTable
 
@@ -22,6 +23,7 @@ class SharedState:
     traffic: Traffic
     stock: StockTable
     health: HospitalHealth
+    heads: HeadAnnouncer
     # By round ID: the active rounds of all jobs, oldest first, and the job of each round that still takes messages.
     rounds: dict[int, LeaderRound] = field(default_factory=dict)
     round_job_ids: dict[int, str] = field(default_factory=dict)
