@@ -31,6 +31,25 @@ def write_model(federation, path, threshold):
     return path
 
 
+def test_count_takes_one_round_and_names_a_label_that_no_hospital_has(federation, tmp_path):
+    """Each hospital has about 300 cases."""
+    output = run_padsum("job", "count", federation, "--min-cases", 100).stdout
+    assert "over 12 hospitals" in output and "Hospitals with 100 cases or more" in output
+    assert (
+        json.loads(run_padsum("report", federation, "--json").stdout)["counts"]["labels"]["pneumonia"]["hospitals"][
+            "high"
+        ]
+        > 8
+    )
+    run_padsum("report", federation, "-o", tmp_path / "report.html")
+    assert "has no model" in run_padsum("export", federation, "-o", tmp_path / "model", expected_exit_code=1).stderr
+    assert (
+        api.count_cases(federation, federation.parent / "dataset", min_cases=1000).labels["pneumonia"].hospitals.low < 4
+    )
+    error = run_padsum("job", "count", federation, "--label", "Mass", expected_exit_code=2).stderr
+    assert "job.labels has ['mass'], but this hospital has ['pneumonia']" in error
+
+
 def test_evaluation_reports_the_given_thresholds(federation, tmp_path):
     path = write_model(federation, tmp_path / "model.safetensors", 0.7)
     output = run_padsum("job", "evaluate", federation, path, "--set", COHORT).stdout

@@ -164,5 +164,5 @@ def test_job_needs_a_model_that_hospitals_can_and_may_run():
         build_evaluation_job(Weights(create_vector_job(3), np.zeros(3, np.float32)), {})
     with pytest.raises(ConfigError, match="needs a model"):
         create_model(JobSpec(kind="evaluation", rounds=2))
-    with pytest.raises(ConfigError, match="include_train applies to `padsum job evaluate`"):
+    with pytest.raises(ConfigError, match="include_train applies to"):
         JobSpec(include_train=True)

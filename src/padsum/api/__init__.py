@@ -17,14 +17,16 @@ from padsum.api.models import load_model, save_model
 from padsum.api.prediction import Predictions, predict
 from padsum.api.reports import build_report, save_report
 from padsum.api.simulation import SimulationResult, simulate_job
-from padsum.api.study import build_evaluation_job, evaluate_model
+from padsum.api.study import build_count_job, build_evaluation_job, count_cases, evaluate_model
 
 __all__ = [
     "Predictions",
     "SimulationResult",
+    "build_count_job",
     "build_evaluation_job",
     "build_job",
     "build_report",
+    "count_cases",
     "evaluate_model",
     "export_model",
     "fetch_model",

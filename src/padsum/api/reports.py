@@ -44,12 +44,12 @@ def build_report(
         report = Report(weights.job, weights.round_count)
     else:
         model, participation, origin = read_results(source, lambda results: fetch_job_results(results, job))
-        weights, report = get_tested_weights(model), build_job_report(model, participation, origin, prevalence)
-        is_tested = model.job.kind == "training" and model.progress.final_evaluation
-        if dataset is not None and is_tested and not weights.calibration:
+        report = build_job_report(model, participation, origin, prevalence)
+        if dataset is None:
+            return report
+        weights = get_tested_weights(model)
+        if model.job.kind == "training" and model.progress.final_evaluation and not weights.calibration:
             raise ConfigError("the job has trained on since its test round; give --data an exported model instead")
-    if dataset is None:
-        return report
     with open_predictor(weights, trainer) as predict:
         return replace(report, local_metrics=compute_local_metrics(weights, dataset, predict, prevalence))
 

@@ -85,6 +85,8 @@ def simulate_job(
     """
     from padsum.learning.report.page import compute_subgroup_results, compute_test_metrics
 
+    if job.kind != "training":
+        raise ConfigError(f"only a training job can be simulated, not job.kind={job.kind!r}")
     dataset, sites = _load_sites(data, hospital_count, site_sizes, seed)
     hospital_count = len(sites)
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):

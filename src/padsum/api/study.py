@@ -4,10 +4,10 @@ import math
 import time
 import warnings
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, Final
+from typing import TYPE_CHECKING, Any, Final, cast
 
 from padsum.api.calls import PathLike, call_coordinators
-from padsum.api.federation import start_job, stop_job, wait_for_job
+from padsum.api.federation import build_job, start_job, stop_job, wait_for_job
 from padsum.api.models import load_model
 from padsum.api.reports import build_report
 from padsum.config.toml import build_table
@@ -20,6 +20,7 @@ from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.jobs import WarningCallback
 
 if TYPE_CHECKING:
+    from padsum.learning.report.counts import Counts
     from padsum.learning.report.page import Report
 
 _POLL_INTERVAL_S: Final = 0.5
@@ -46,6 +47,32 @@ def evaluate_model(
     job = build_evaluation_job(model, **settings)
     prevalences = resolve_prevalences(prevalence, job.labels)
     return wait_for_report(directory, start_job(directory, job, model, report_warning).job_id, timeout_s, prevalences)
+
+
+def build_count_job(directory: PathLike, data: PathLike | None = None, **settings: Any) -> JobSpec:
+    """Return the job of `count_cases`. `start_job` takes it, and does not wait."""
+    return study_jobs.build_count_job(choose_example_job(directory, data), build_table(settings))
+
+
+def choose_example_job(directory: PathLike, data: PathLike | None) -> JobSpec:
+    """Return the job whose labels, label policy and data set a count takes by default."""
+    return call_coordinators(directory, study_jobs.fetch_example_job) if data is None else build_job(data)
+
+
+def count_cases(
+    directory: PathLike,
+    data: PathLike | None = None,
+    *,
+    timeout_s: float = math.inf,
+    report_warning: WarningCallback = warnings.warn,
+    **settings: Any,
+) -> "Counts":
+    """Return how many hospitals have `min_cases` cases of each label. `settings` are job keys.
+
+    The labels are `labels`, or else those of the imported data set `data`, or else those of the latest job.
+    """
+    job_id = start_job(directory, build_count_job(directory, data, **settings), None, report_warning).job_id
+    return cast("Counts", wait_for_report(directory, job_id, timeout_s).counts)
 
 
 def wait_for_report(directory: PathLike, job_id: str, timeout_s: float, prevalence: Prevalence = None) -> "Report":

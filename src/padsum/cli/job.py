@@ -79,6 +79,31 @@ def evaluate_model(
         _print_results(directory, job_id, timeout_s, prevalences)
 
 
+@app.command("count")
+def count_cases(
+    directory: OperatorArgument,
+    data_directory: Annotated[
+        Path | None, typer.Option("--data", help="An imported data set whose labels to count. Default: the last job's.")
+    ] = None,
+    labels: Annotated[list[str] | None, typer.Option("--label", help="Count only this label. Repeatable.")] = None,
+    min_cases: Annotated[int | None, typer.Option(help="The cases that one hospital needs. Default: 30.")] = None,
+    assignments: AssignmentsOption = None,
+    timeout_s: TimeoutOption = float("inf"),
+    is_detached: DetachOption = False,
+    is_dry_run: DryRunOption = False,
+) -> None:
+    """Show how many hospitals have enough cases of each label. The noise hides each hospital's own answer."""
+    from padsum.api.study import choose_example_job
+    from padsum.config.toml import parse_overrides
+    from padsum.operations.study_jobs import build_count_job
+
+    options = {key: value for key, value in {"labels": labels, "min_cases": min_cases}.items() if value is not None}
+    job = build_count_job(choose_example_job(directory, data_directory), parse_overrides(assignments or ()) | options)
+    job_id = _submit_job(directory, job, None, is_dry_run)
+    if not (is_detached or is_dry_run):
+        _print_results(directory, job_id, timeout_s, {})
+
+
 def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_dry_run: bool) -> str:
     """Return the job's ID."""
     from padsum.api.calls import call_coordinators
@@ -87,7 +112,8 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
     model, number, is_queued, notes = call_coordinators(
         directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run)
     )
-    description = f"job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters."
+    size = f"{job.rounds} rounds, {len(model.parameters)} parameters"
+    description = f"job {job.name!r}: {size if job.kind != 'count' else 'one round, for ' + ', '.join(job.labels)}."
     if is_dry_run:
         typer.echo(f"Would {'queue' if is_queued else 'start'} {description}")
     else:

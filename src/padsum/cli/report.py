@@ -40,5 +40,5 @@ def write_report(
     for item in report.statistic_rounds:
         if item.missing_hospitals:
             typer.echo(f"note: The {item.kind} round {item.round_id} lacks {', '.join(item.missing_hospitals)}.")
-    if report.progress is not None and not report.test_metrics:
+    if report.progress is not None and report.job.kind != "count" and not report.test_metrics:
         typer.echo("note: The job has had no test round, so the report has no test metrics of the federation.")

@@ -110,7 +110,11 @@ def check_model_format(progress: JobProgress) -> None:
 
 
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
-    """Return the values that fields of `job` must have for `dataset`. Raise if it lacks the images that `job` reads."""
+    """Return the values that fields of `job` must have for `dataset`. Raise if it lacks what `job` reads."""
+    if job.kind == "count":
+        if missing_labels := [label for label in job.labels if label not in dataset.label_names]:
+            raise JobRefusedError(f"job.labels has {missing_labels}, but this hospital has {list(dataset.label_names)}")
+        return {}
     if job.image_size is None:
         return {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": dataset.label_names}
     if dataset.image_size != job.image_size:
@@ -130,7 +134,7 @@ def check_compatibility(
         raise JobRefusedError(
             f"job.privacy.{name}={job_value} is weaker than this hospital's learning.privacy.{name}={own_value}"
         )
-    if not trainer and job.trainer not in trainers:
+    if not trainer and job.trainer not in trainers and job.kind != "count":
         permitted = " and ".join(map(repr, trainers)) or "empty list of trainers"
         raise JobRefusedError(f"job.trainer={job.trainer!r} differs from this hospital's {permitted}")
     if dataset is None and job.dataset != DEFAULT_DATASET_NAME:

@@ -27,7 +27,7 @@ from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_
 from padsum.learning.privacy.lifetime import get_job_scope
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.privacy.selections import SelectedPatients
-from padsum.learning.progress import JobProgress, RoundKind
+from padsum.learning.progress import FINAL_KINDS, JobProgress, RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.selected_rows import compute_on_selection
 from padsum.learning.signed_job import SignedJob
@@ -210,7 +210,9 @@ class Contributor:
         signal = weight * contribution.failure_signal
         min_participants = honest_count + policy.collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, cohort_size)
-        has_label_weights = progress.split != "train" and not progress.job.bounds_hospital_statistics
+        has_label_weights = (
+            progress.kind in ("evaluation", *FINAL_KINDS) and not progress.job.bounds_hospital_statistics
+        )
         if has_label_weights and progress.job.hospital_level == "label":
             source = noise.create_source("label weights", values)
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)

@@ -20,7 +20,7 @@ from padsum.learning.feature_statistic.layout import MIN_CENTERING_STEP, Centeri
 from padsum.learning.final import statistic, subgroups
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.failures import get_signal_length
-from padsum.learning.privacy.hospital_bound import get_max_norm
+from padsum.learning.privacy.hospital_bound import choose_count_encoding, get_max_norm
 from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
 from padsum.masking.task import IntegerVector, Task
@@ -264,6 +264,9 @@ def build_statistic_layout(progress: JobProgress) -> StatisticLayout | Centering
 
 def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
     """Return a layout's `value_count` and `max_value_share`."""
+    if progress.kind == "count":
+        max_values = choose_count_encoding(progress.job).max_values
+        return len(max_values), float(max_values.max()) / get_norm_bound(progress)
     label_count = len(progress.job.labels)
     if progress.job.bounds_hospital_statistics:
         is_final = progress.kind in FINAL_KINDS

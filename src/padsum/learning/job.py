@@ -26,6 +26,7 @@ MAX_EPSILON: Final = 500
 MAX_TRAINING_S: Final = 86_400.0
 DEFAULT_EPSILON: Final = 8.0
 DEFAULT_STUDY_EPSILON: Final = 3.5  # Of a job that does not train. It costs a quarter as much as DEFAULT_EPSILON.
+DEFAULT_MIN_CASES: Final = 30
 _MAX_AGE_LIMIT_COUNT: Final = 9
 _MAX_HOSPITAL_ID: Final = 65_535
 _DATASET_NAME_PATTERN: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
@@ -34,7 +35,7 @@ _DEFAULT_CLIP_NORM: Final = 0.5
 
 HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
-JobKind = Literal["training", "evaluation"]
+JobKind = Literal["training", "evaluation", "count"]
 
 
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -161,6 +162,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Gives an evaluation nine times the patients. Off because it overstates a model that has trained on them; turn it
     # on for hospitals that the model has never seen (journal/decisions/evaluation-jobs.md).
     include_train: bool = False
+    min_cases: int | None = None  # The patients of a label that a count job calls enough for one hospital.
     # The log holds these two. `remove_schedule` unsets them in every signed statement and model.
     interval_s: float | msgspec.UnsetType = msgspec.UNSET
     weight: float | msgspec.UnsetType = msgspec.UNSET
@@ -210,6 +212,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if len(set(names) & set(ATTRIBUTE_NAMES)) < len(names):
             raise ConfigError(f"job.subgroups={names} must be among {', '.join(ATTRIBUTE_NAMES)}, each at most once")
         is_tested = self.kind == "evaluation" or (self.rounds >= MIN_FINAL_JOB_ROUNDS and self.evaluation_interval != 0)
+        if self.kind == "count":
+            raise ConfigError(f"job.subgroups={names} applies to test results, which a count job lacks")
         if not (self.has_data and is_tested):
             raise ConfigError(
                 f"job.subgroups={names} needs a test round, which ends a job with a data set, evaluations and at least "
@@ -222,9 +226,13 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     def _check_kind_fields(self) -> None:
-        for name in ("calibration", "include_train"):
-            if getattr(self, name) and self.kind != "evaluation":
-                raise ConfigError(f"job.{name} applies to `padsum job evaluate`, not to job.kind={self.kind!r}")
+        if self.min_cases is not None:
+            check_range("job.min_cases", self.min_cases, 1, 1_000_000)
+        for name, kind in (("calibration", "evaluation"), ("include_train", "evaluation"), ("min_cases", "count")):
+            if getattr(self, name) and self.kind != kind:
+                raise ConfigError(f"job.{name} applies to job.kind={kind!r}, not to job.kind={self.kind!r}")
+        if self.kind == "count" and not self.has_builtin_head:
+            raise ConfigError(f"a count job runs no model, so job.trainer={self.trainer!r} does not apply")
         if unknown_labels := sorted(dict(self.calibration).keys() - set(self.labels)):
             raise ConfigError(f"job.calibration has the labels {unknown_labels}, which job.labels lacks")
         if self.kind == "training":
@@ -256,7 +264,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def fixed_round_count(self) -> int:
         """The `rounds` of a job that does not train. A calibration round places the points of a test's curves."""
-        return 1 if self.bounds_hospital_statistics else 2
+        return 1 if self.kind == "count" or self.bounds_hospital_statistics else 2
 
     @property
     def given_calibration(self) -> Calibration:
@@ -400,6 +408,11 @@ def set_default_label_policy(job: JobSpec) -> JobSpec:
 
 def describe_unused_settings(job: JobSpec) -> str:
     """Return a warning about the settings of `job` that have no effect, or "" if there are none."""
+    if job.kind == "count" and job.hospital_level != "off" and job.privacy.epsilon > DEFAULT_STUDY_EPSILON:
+        return (
+            f"A count gains nothing from privacy.epsilon={job.privacy.epsilon:g}: to hide each hospital's answers, it "
+            f"keeps the noise of epsilon {DEFAULT_STUDY_EPSILON:g}. Fewer labels give narrower intervals."
+        )
     names = [
         name for name in ("optimizer", "learning_rate", "clip_norm") if getattr(job, name) != getattr(JobSpec(), name)
     ]

@@ -14,6 +14,7 @@ from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
 from padsum.learning.calibration import NO_CALIBRATION
+from padsum.learning.counts import count_patients
 from padsum.learning.evaluation import VOTED_VALUE_SCALE, compute_vote
 from padsum.learning.feature_statistic.layout import CenteringLayout
 from padsum.learning.feature_statistic.values import compute_statistic_values, limit_center_sum
@@ -25,6 +26,7 @@ from padsum.learning.plugins import failures
 from padsum.learning.privacy.class_contrast import compute_row_factors, sum_class_contrasts
 from padsum.learning.privacy.hospital_bound import (
     FULL_WEIGHT_HOSPITAL_COUNT,
+    choose_count_encoding,
     compute_contrast_norm,
     compute_model_influence,
     get_max_class_weight,
@@ -92,6 +94,10 @@ def compute_result(
     """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
+        if model.progress.kind == "count" and dataset is not None:
+            label_indices = list(map(dataset.label_names.index, model.job.labels))
+            totals = count_patients(_select_read_splits(model, dataset), label_indices)
+            return LocalResult(choose_count_encoding(model.job).build_values(totals))
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
         if model.progress.kind == "training" and not model.job.clips_patients:

@@ -258,6 +258,11 @@ class GlobalModel:
         sums = (final.validation, final.test, final.test and final.test.subgroups) if final else ()
         if any(item.label_count != len(job.labels) for item in sums if item):
             raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
+        counts, label_count = self.progress.count_result, len(job.labels)
+        if counts and not (
+            len(counts.hospital_counts) in (0, label_count) and len(counts.totals) in (0, 1 + 2 * label_count)
+        ):
+            raise ModelError(f"the model's counts do not fit its {label_count} labels")
         lengths = {name: len(array) for name, array in self._arrays.items()}
         if lengths != (expected_lengths := self._get_expected_lengths()):
             raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")

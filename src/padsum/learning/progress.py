@@ -7,6 +7,7 @@ from typing import Final, Literal
 import msgspec
 from msgspec.structs import replace
 
+from padsum.learning.counts import CountResult
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost, get_statistic_key
 from padsum.learning.final.statistic import FinalEvaluation
@@ -17,7 +18,7 @@ from padsum.protocol.costs import Amount, JobId, RoundCost, Split
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.weights import estimate_weight
 
-RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
+RoundKind = Literal["centering", "training", "evaluation", "calibration", "test", "count"]
 
 FORMAT_VERSION: Final = 6
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
@@ -42,6 +43,7 @@ _SPLITS_BY_KIND: Final[dict[RoundKind, Split]] = {
     "evaluation": "validation",
     "calibration": "validation",
     "test": "test",
+    "count": "test",
 }
 
 
@@ -105,6 +107,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     # Its first rounds protected single records, and no hospital, whatever `job.hospital_level` says.
     has_record_level_rounds: bool = False
     final_evaluation: FinalEvaluation | None = None
+    count_result: CountResult | None = None
     statistic: StatisticOrigin | None = None
     # The last round that counted, if later ones were saved but not applied.
     counted_round_id: int | None = None
@@ -177,6 +180,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def kind(self) -> RoundKind:
         """The kind of the next round. Evaluations are counted back from the one that precedes the final rounds."""
+        if self.job.kind == "count":
+            return "count"
         if self.job.kind == "evaluation":
             return "calibration" if self.remaining_round_count > 1 else "test"
         if self._needs_centering():
@@ -198,6 +203,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def is_released_once(self) -> bool:
         """Whether the next round is the job's only one of its kind, so that only its repeats give differences."""
+        if self.kind == "count":
+            return self.job.privacy.enabled  # A count also needs the equal weights of such a round's repeats.
         return self.kind == "test" and self.job.hospital_level != "off"
 
     @property
@@ -207,6 +214,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def read_splits(self) -> tuple[Split, ...]:
         """The splits whose patients the next round reads, and who all bear the cost that is charged to `split`."""
+        if self.kind == "count":
+            return SPLITS
         return ("train", "test") if self.kind == "test" and self.job.include_train else (self.split,)
 
     @property
@@ -350,7 +359,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def _share_budget(self, budget: float, round_count: int) -> float:
         """Return the next round's part of a split's `budget` for the job's last `round_count` rounds and one more."""
         own_count = _CALIBRATION_RELEASE_COUNT if self.kind == "calibration" else 1
-        if self.kind == "test" and self.is_released_once and self.format_version > 3:
+        if self.is_released_once and self.format_version > 3:
             return budget * _TEST_SHARE
         return budget * own_count / (max(self._count_releases(round_count)[self.split], 1) + 1)
 

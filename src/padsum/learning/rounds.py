@@ -15,6 +15,7 @@ from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.final import subgroups
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.plugins import failures
+from padsum.learning.privacy.hospital_bound import choose_count_encoding
 from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.trainer import FloatArray
@@ -65,6 +66,10 @@ def apply_round(
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
         case "calibration" | "test":
             return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
+        case "count":
+            values, deviation = encoding.build_statistic_layout(base).decode_total(total, quantizer.step)
+            result = choose_count_encoding(base.job).decode_sum(values, deviation, summary.round_id, participant_count)
+            return replace(progress, count_result=result), {}
 
 
 def _apply_centering(

@@ -47,6 +47,10 @@ class Weights:
 
 def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     """Return the latest parameters, or with `best` those of the best evaluation, with their calibration if any."""
+    if model.job.kind == "count":
+        raise PadsumError(
+            f"job {model.job.name!r} is from `padsum job count`, and has no model; `padsum report` shows its result"
+        )
     if model.job.kind == "evaluation":
         return Weights(model.job, model.parameters, 0, model.job.given_calibration if model.job.calibration else ())
     progress, final = model.progress, model.progress.final_evaluation

@@ -29,7 +29,7 @@ async def compare_jobs(source: ResultSource, ended_count: int = DEFAULT_COMPARED
     omitted_numbers = {job.number for job in ended_jobs[: max(len(ended_jobs) - ended_count, 0)]}
     progresses: dict[int, JobProgress] = {}
     for job in jobs:
-        if job.number not in omitted_numbers and (progress := await _fetch_remaining_progress(source, job)):
+        if job.number not in omitted_numbers and (progress := await fetch_remaining_progress(source, job)):
             progresses[job.number] = progress
     settings = {job.number: _list_settings(job, progresses[job.number]) for job in jobs if job.number in progresses}
     keys = _find_differing_keys(list(settings.values()))
@@ -71,7 +71,7 @@ def format_jobs(jobs: Sequence[dict[str, Any]]) -> str:
     return "\n".join(replace_control_characters(line).rstrip() for line in lines)
 
 
-async def _fetch_remaining_progress(source: ResultSource, job: JobInfo) -> JobProgress | None:
+async def fetch_remaining_progress(source: ResultSource, job: JobInfo) -> JobProgress | None:
     try:
         return await source.get_progress(job.number)
     except CoordinatorsUnavailableError:

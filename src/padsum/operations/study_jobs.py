@@ -2,12 +2,17 @@
 
 from typing import Final
 
+from msgspec.structs import replace
+
 from padsum.config.toml import Table, build_table, convert_table, merge_tables
 from padsum.coordinator.status import FederationStatus
+from padsum.datasets.names import normalize_name
 from padsum.errors import ConfigError
-from padsum.learning.job import DEFAULT_STUDY_EPSILON, JobKind, JobSpec
+from padsum.learning.job import DEFAULT_MIN_CASES, DEFAULT_STUDY_EPSILON, JobKind, JobSpec
 from padsum.learning.plugins.prediction import check_trainer_path
 from padsum.learning.weights import Weights
+from padsum.operations.client import OperatorClient
+from padsum.operations.job_list import DEFAULT_COMPARED_COUNT, fetch_remaining_progress
 
 # These decide a model's scores.
 _MODEL_KEYS: Final = (
@@ -22,7 +27,7 @@ _MODEL_KEYS: Final = (
     "calibration",
 )
 # These say which data it was made for, and may be changed.
-_INHERITED_KEYS: Final = ("dataset", "label_policy", "views", "label_map", "training_s")
+_DATA_KEYS: Final = ("dataset", "label_policy", "views", "label_map")
 _REFUSAL_CAUSES: Final = ("hospital_error", "hospital_refused")
 
 
@@ -38,8 +43,25 @@ def build_evaluation_job(weights: Weights, settings: Table) -> JobSpec:
             raise ConfigError(
                 f"job.{key}={settings[key]!r} differs from that of the model, which is evaluated as it is"
             )
-    table = {key: value for key, value in model_table.items() if key in _MODEL_KEYS + _INHERITED_KEYS}
+    table = {key: value for key, value in model_table.items() if key in (*_MODEL_KEYS, *_DATA_KEYS, "training_s")}
     return _build_job("evaluation", table | {"name": f"evaluate-{weights.job.name}"}, settings)
+
+
+def build_count_job(example_job: JobSpec, settings: Table) -> JobSpec:
+    """Return a job that counts the labels of `example_job`, with the job keys `settings`. It reads no feature."""
+    table = {key: value for key, value in build_table(example_job).items() if key in ("labels", *_DATA_KEYS)}
+    table |= {"name": "count", "min_cases": DEFAULT_MIN_CASES, "feature_count": 1, "parameter_count": 1}
+    job = _build_job("count", table, settings)
+    return replace(job, labels=tuple(map(normalize_name, job.labels)))
+
+
+async def fetch_example_job(client: OperatorClient) -> JobSpec:
+    """Return the latest job that has labels and a model left, or else the default job."""
+    for job in reversed((await client.list_jobs())[-DEFAULT_COMPARED_COUNT:]):
+        progress = await fetch_remaining_progress(client, job)
+        if progress is not None and progress.job.has_data and progress.job.kind != "count":
+            return progress.job
+    return JobSpec()
 
 
 def _build_job(kind: JobKind, defaults: Table, settings: Table) -> JobSpec:
@@ -48,7 +70,7 @@ def _build_job(kind: JobKind, defaults: Table, settings: Table) -> JobSpec:
         raise ConfigError(f"job.kind={table['kind']!r}, but this command starts a job of kind={kind!r}")
     # The number of rounds follows from the keys that all kinds have.
     shared_table: Table = {key: table[key] for key in ("privacy", "trainer") if key in table}
-    round_count = convert_table(shared_table, JobSpec, "the job").fixed_round_count
+    round_count = 1 if kind == "count" else convert_table(shared_table, JobSpec, "the job").fixed_round_count
     return convert_table({"rounds": round_count} | table, JobSpec, "the job")
 
 

@@ -11,9 +11,10 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.learning.counts import CountEncoding
 from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.head import BuiltinHead
-from padsum.learning.job import DEFAULT_EPSILON, JobSpec, PrivacySettings
+from padsum.learning.job import DEFAULT_EPSILON, DEFAULT_MIN_CASES, DEFAULT_STUDY_EPSILON, JobSpec, PrivacySettings
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.privacy.class_contrast import MAX_CLASS_WEIGHT
 from padsum.learning.progress import RoundKind
@@ -110,6 +111,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     """Return the largest norm of an honest hospital's values in a round of `kind`, in any roster."""
     if kind == "centering":
         return MAX_STATISTIC_NORM
+    if kind == "count":
+        return math.sqrt(math.fsum(np.square(choose_count_encoding(job).max_values)))
     if kind == "training" and not job.clips_patients:
         return 1.0
     if job.bounds_hospital_statistics:
@@ -126,6 +129,17 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         column_norm = compute_contrast_norm(job, job.feature_count, _FIXED_CONTRAST_HOSPITAL_COUNT)
         return column_norm * math.sqrt(BuiltinHead(job).value_shape[0])
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
+
+
+def choose_count_encoding(job: JobSpec) -> CountEncoding:
+    """Under a hospital level, any change of the records moves the values by at most `ramp_length` times `slope`.
+
+    Like W, that grows with the labels, and a larger budget than the default cannot raise it over the noise.
+    """
+    min_cases, level = job.min_cases or DEFAULT_MIN_CASES, job.hospital_level
+    ramp_length = 1.0 if level == "vector" else min(_get_label_factor(job), min_cases)
+    slope = 1.0 if level == "off" else min(_compute_noise_ratio(job, DEFAULT_STUDY_EPSILON), 1.0)
+    return CountEncoding(len(job.labels), min_cases, ramp_length, slope, has_totals=level == "off")
 
 
 def _compute_noise_ratio(job: JobSpec, epsilon: float) -> float:

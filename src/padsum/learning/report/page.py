@@ -17,6 +17,7 @@ from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
 from padsum.learning.model import GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import JobProgress
+from padsum.learning.report.counts import Counts, compute_counts, describe_counts, list_count_rows
 from padsum.learning.report.markup import add_element, add_table
 from padsum.learning.report.origin import JobOrigin
 from padsum.learning.report.participation import HospitalParticipation, Participation, StatisticRound
@@ -78,6 +79,7 @@ class Report(msgspec.Struct, frozen=True):
     origin: JobOrigin | None = None
     parameter_digest: str = ""
     subgroup_metrics: SubgroupMetrics = {}
+    counts: Counts | None = None
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -125,6 +127,7 @@ def build_job_report(
         feature_statistic=progress.describe_statistic(),
         learning_problem=find_learning_problem(progress),
         origin=origin,
+        counts=compute_counts(progress),
         subgroup_metrics=compute_subgroup_results(progress),
         parameter_digest=compute_parameter_digest(model.parameters).hex() if model.job.kind == "evaluation" else "",
     )
@@ -146,7 +149,12 @@ def render_page(report: Report) -> bytes:
     add_element(body, "p", f"{_describe_subject(report)} Not for clinical use.")
     if report.learning_problem:
         add_element(add_element(body, "p"), "strong", f"Warning: {report.learning_problem}.")
-    if progress is not None:
+    if report.counts is not None:
+        add_element(body, "h2", "Counts")
+        add_element(body, "p", describe_counts(report.counts))
+        headings, *rows = list_count_rows(report.counts)
+        add_table(body, headings, rows)
+    if progress is not None and job.kind != "count":
         _add_federated_results(body, progress, report)
     if report.subgroup_metrics:
         add_element(body, "h2", "Results by subgroup")
@@ -185,6 +193,8 @@ def render_page(report: Report) -> bytes:
 def _describe_subject(report: Report) -> str:
     if report.job.kind == "training":
         return f"This report describes the model after {report.round_count} of {report.job.rounds} rounds."
+    if report.job.kind == "count":
+        return "This report counts cases, and describes no model."
     digest = f", whose parameters have the SHA-256 {report.parameter_digest}" * bool(report.parameter_digest)
     return f"This report describes a given model{digest}. The job has changed none of them, nor any threshold."
 

@@ -39,6 +39,8 @@ class Participation:
         if final := progress.final_evaluation:
             self._kinds[final.validation.round_id] = "calibration"
             self._kinds[final.test.round_id if final.test else None] = "test"
+        if counts := progress.count_result:
+            self._kinds[counts.round_id] = "count"
         # By the ID of a statistic round.
         self._missing_ids: dict[int, list[int]] = {}
         self._test_ids: frozenset[int] = frozenset()

@@ -1,0 +1,74 @@
+"""The figures of a count job, with 95% intervals for the noise."""
+
+import math
+from typing import Final
+
+import msgspec
+
+from padsum.learning.counts import NoisyCount
+from padsum.learning.final.metrics import Estimate
+from padsum.learning.job import DEFAULT_MIN_CASES
+from padsum.learning.progress import JobProgress
+
+_NORMAL_QUANTILE: Final = 1.96
+
+
+class LabelCounts(msgspec.Struct, frozen=True):
+    """`hospitals` have at least `min_cases` cases. The totals of patients need `hospital_level = "off"`."""
+
+    hospitals: Estimate | None
+    cases: Estimate | None = None
+    negatives: Estimate | None = None
+
+
+class Counts(msgspec.Struct, frozen=True):
+    """The figures cover `participant_count` hospitals."""
+
+    participant_count: int
+    min_cases: int
+    labels: dict[str, LabelCounts]
+    patients: Estimate | None = None
+
+
+def compute_counts(progress: JobProgress) -> Counts | None:
+    if (result := progress.count_result) is None:
+        return None
+    labels = progress.job.labels
+    hospitals = [_build_estimate(item, result.participant_count) for item in result.hospital_counts]
+    totals = [_build_estimate(item) for item in result.totals]
+    rows = {
+        label: LabelCounts(hospitals[index] if hospitals else None, *totals[1 + index :: len(labels)])
+        for index, label in enumerate(labels)
+    }
+    return Counts(
+        result.participant_count, progress.job.min_cases or DEFAULT_MIN_CASES, rows, totals[0] if totals else None
+    )
+
+
+def _build_estimate(count: NoisyCount, limit: float = math.inf) -> Estimate:
+    """The interval of a value that noise has pushed out of its range starts at the end of that range."""
+    value, radius = min(max(count.value, 0.0), float(limit)), _NORMAL_QUANTILE * count.deviation
+    return Estimate(value, max(value - radius, 0.0), min(value + radius, float(limit)))
+
+
+def describe_counts(counts: Counts) -> str:
+    text = (
+        f"From one masked sum over {counts.participant_count} hospitals, with 95% intervals for its noise. A case is a "
+        "patient with a positive image, in any split. With several labels, a hospital just below counts in part."
+    )
+    if counts.patients is None:
+        return text + ' Totals of patients need privacy.hospital_level="off", which each site must have accepted.'
+    return text + f" The hospitals have {_format_count(counts.patients)} patients."
+
+
+def list_count_rows(counts: Counts) -> list[list[str]]:
+    """Return the headings, and then a row per label."""
+    rows = [["Label", f"Hospitals with {counts.min_cases} cases or more", "Cases", "Negative patients"]]
+    rows += [[label, *map(_format_count, msgspec.structs.astuple(item))] for label, item in counts.labels.items()]
+    return rows if counts.patients else [row[:2] for row in rows]
+
+
+def _format_count(estimate: Estimate | None) -> str:
+    if estimate is None:
+        return "unavailable"
+    return f"{estimate.value:,.0f} ({estimate.low:,.0f}\N{EN DASH}{estimate.high:,.0f})"
