@@ -110,10 +110,11 @@ def test_module_computes_as_if_the_import_lacked_the_left_out_patients(tmp_path,
 @pytest.mark.parametrize("is_selected", [IS_SELECTED, IS_SELECTED & False, IS_SELECTED | True])
 def test_every_row_takes_its_time_once(has_module, is_selected):
     def compute(model, dataset, trainer):
-        if trainer is None:
-            row_counts.append(len(dataset.train))
-        elif len(dataset.train):
-            trainer.predict(model.parameters, dataset.train.features)
+        for examples in filter(len, (dataset.train, dataset.test)):
+            if trainer is None:
+                row_counts.append(len(examples))
+            else:
+                trainer.predict(model.parameters, examples.features)
         return LocalResult(dataset.train.labels)
 
     def predict(_, inputs):
@@ -122,5 +123,6 @@ def test_every_row_takes_its_time_once(has_module, is_selected):
 
     row_counts, trainer = [], SimpleNamespace(predict=predict) if has_module else None
     model, patients = create_model(build_job(2)), select_patients(is_selected)
+    patients.is_selected[-1] = True  # So the test split is never empty.
     result = compute_on_selection(compute, model, build_stable_dataset(), trainer, patients)
-    assert (len(result.values), sum(row_counts)) == (is_selected.sum(), ROW_COUNT)
+    assert (len(result.values), sum(row_counts)) == (is_selected.sum(), 2 * ROW_COUNT)

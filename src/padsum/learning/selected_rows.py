@@ -25,9 +25,8 @@ def compute_on_selection(
     result = compute(model, selected.dataset, selected.trainer)
     # The time until the site is ready must not count the patients who are left out, so they take their time too, and
     # that result is discarded. A module spends that time in any call, but gets none for an empty split.
-    if trainer is None or not len(selected.dataset.splits[model.progress.split]):
-        others = _Subset(model, dataset, trainer, [~mask for mask in masks])
-        compute(model, others.dataset, others.trainer)
+    others = _Subset(model, dataset, trainer, [~mask & (trainer is None or not mask.any()) for mask in masks])
+    compute(model, others.dataset, others.trainer)
     return result
 
 
