@@ -12,6 +12,7 @@ CHECKS = (
     key_checks.check_plain_messages,
     hospital_checks.check_cohorts,
     hospital_checks.check_removals,
+    hospital_checks.check_pauses,
     hospital_checks.check_versions,
     storage_checks.check_majority_syncs,
     storage_checks.check_logs,

@@ -46,6 +46,10 @@ class TappedHarness(Harness):
         data_directory = self.layout.get_data_directory(name)
         self.nodes[name] = Node(parse_role(name), self.cluster.nodes[name], data_directory, control_path, self._meter)
 
+    def _list_pids(self, node_names):
+        """A fault may draw a hospital that has not joined yet."""
+        return super()._list_pids(name for name in node_names if name in self.nodes)
+
     def _record_sample(self, sample):
         super()._record_sample(sample)
         if isinstance(sample, NodeCrashed):

@@ -1,19 +1,22 @@
 """Turns the tapped bytes of a hospital's connections into messages and keys. Only this file knows the wire formats."""
 
+import re
 import struct
+import uuid
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from padsum.datapath.blobs import BlobReceiver
-from padsum.keys import wire
+from padsum.keys import etsi, wire
+from padsum.keys.link import LinkMessage
 from padsum.protocol.messages import BlobPart, decode_coordinator_message, decode_hospital_message
 from padsum.transport.connection import MAX_FRAME_BYTES
 from padsum.transport.framing import FrameParser
 
 WEBSOCKET_BINARY = 2
-HTTP_HEADER_END = b"\r\n\r\n"
+_DEVICE_CALL_PATTERN = re.compile(rf"[A-Z]+ {etsi.STANDARD_PREFIX}/hospital-(\d+)/(enc|dec)_keys".encode())
 
 
 class Message(NamedTuple):
@@ -26,14 +29,17 @@ class Message(NamedTuple):
 
 
 class Key(NamedTuple):
-    """One end's copy. `expires_at` is an upper bound, because the lifetime counts from the reply's arrival."""
+    """One end's copy. `expires_at` is an upper bound, because the lifetime counts from the reply's arrival.
+
+    A device's key has no `round_id`.
+    """
 
     time: float
     is_drawn: bool
     key_id: bytes
     sender_id: int
     recipient_id: int
-    round_id: int
+    round_id: int | None
     expires_at: float
     material: bytes
 
@@ -60,30 +66,36 @@ class SessionDecoder:
 
 
 class KeyDecoder:
-    """A connection to a key server. A WebSocket carries one call at a time; other HTTP requests deliver no key."""
+    """A connection to a key server, with one call at a time: in HTTP as to a device, or after an upgrade in frames."""
 
-    def __init__(self, hospital_id):
+    def __init__(self, hospital_id, device_lifetime_s):
         self._hospital_id = hospital_id
+        self._device_lifetime_s = device_lifetime_s
         self._buffers = [bytearray(), bytearray()]
-        self._has_header = [False, False]
         self._is_websocket = False
         self._request = b""
 
     def decode_data(self, time, is_sent, data):
-        self._is_websocket |= is_sent and data.startswith(f"GET {wire.SOCKET_PATH} ".encode())
-        if not self._is_websocket:
-            return
         buffer = self._buffers[is_sent]
         buffer += data
-        if not self._has_header[is_sent] and HTTP_HEADER_END in buffer:
-            del buffer[: buffer.index(HTTP_HEADER_END) + len(HTTP_HEADER_END)]
-            self._has_header[is_sent] = True
-        while self._has_header[is_sent] and (frame := pop_websocket_frame(buffer)):
+        while not self._is_websocket and (message := pop_http_message(buffer)):
+            header, body = message
+            self._is_websocket = header.startswith(b"HTTP/1.1 101")
+            if is_sent:
+                self._request = header
+            elif header.startswith(b"HTTP/1.1 200") and (match := _DEVICE_CALL_PATTERN.match(self._request)):
+                yield from self._decode_device_reply(time, int(match[1]), match[2] == b"enc", body)
+        while self._is_websocket and (frame := pop_websocket_frame(buffer)):
             opcode, payload = frame
             if opcode == WEBSOCKET_BINARY and is_sent:
                 self._request = payload
             elif opcode == WEBSOCKET_BINARY:
                 yield from self._decode_reply(time, payload)
+
+    def _decode_device_reply(self, time, peer_id, is_drawn, body):
+        end_ids, expires_at = (self._hospital_id, peer_id)[:: 1 if is_drawn else -1], time + self._device_lifetime_s
+        for key in msgspec.json.decode(body, type=etsi.KeyContainer).keys:
+            yield Key(time, is_drawn, uuid.UUID(key.key_ID).bytes, *end_ids, None, expires_at, bytes(key.key))
 
     def _decode_reply(self, time, reply):
         call = wire.SOCKET_CALL_PATHS[self._request[0]].rpartition("/")[2]
@@ -97,6 +109,34 @@ class KeyDecoder:
             end_ids = (self._hospital_id, header.peer_ids[index])[:: 1 if is_drawn else -1]
             material = body[index * size_bytes : (index + 1) * size_bytes]
             yield Key(time, is_drawn, key_id, *end_ids, request.round_id, time + header.lifetimes_s[index], material)
+
+
+def decode_key_offers(report):
+    """Yield ((stream ID, index), key ID) for each buffered key that a KeyReport announces."""
+    for payload in report.payloads.values():
+        message = msgspec.msgpack.decode(payload, type=LinkMessage)
+        for offer in message.offers:
+            for index, key_id in enumerate(offer.key_ids, offer.first_index):
+                yield (message.state.stream_id, index), uuid.UUID(key_id).bytes
+
+
+def decode_pad_reference(reference):
+    """Yield the (stream ID, index) of each key of a buffered pad. The last 16 bytes are a checksum and a MAC."""
+    for part in wire.split_key_ids(reference)[:-1]:
+        first_index, key_count = int.from_bytes(part[8:13]), int.from_bytes(part[13:])
+        yield from ((int.from_bytes(part[:8]), index) for index in range(first_index, first_index + key_count))
+
+
+def pop_http_message(buffer):
+    """Remove the first message and return (header, body), or None if it is incomplete."""
+    if (start := buffer.find(b"\r\n\r\n") + 4) < 4:
+        return None
+    match = re.search(rb"content-length: *(\d+)", header := bytes(buffer[:start]), re.IGNORECASE)
+    if len(buffer) < (end := start + (int(match[1]) if match else 0)):
+        return None
+    body = bytes(buffer[start:end])
+    del buffer[:end]
+    return header, body
 
 
 def pop_websocket_frame(buffer):

@@ -1,10 +1,14 @@
 """Checks which sums and models each hospital gets, and in which order."""
 
+import math
 from collections import defaultdict
 
 from padsum.protocol.log import RosterChanged, RoundSaved
 from padsum.protocol.messages import BlobPart, JobAccepted, JobOffer, ModelSnapshot, Publish
-from padsum.protocol.round_messages import Upload
+from padsum.protocol.round_messages import Open, Upload
+
+# From the leader to the first of a round's members.
+MAX_OPEN_DELAY_S = 1.0
 
 
 def check_cohorts(transcript, verdict):
@@ -41,6 +45,26 @@ def check_removals(transcript, verdict):
         if operation.name == "member remove" and not operation.error:
             is_removed = operation.number not in member_ids
             verdict.expect("roster", is_removed, f"the removed hospital_id={operation.number} is a member again")
+
+
+def check_pauses(transcript, verdict):
+    """A paused site sends no update. A paused or stopped job saves no round that it has opened since."""
+    operations = transcript.recording.operations
+    open_times = {message.body.plan.round_id: message.time for message in reversed(transcript.list_messages(Open))}
+    for index, pause in enumerate(operations):
+        if pause.error or pause.name not in ("site pause", "job pause", "job stop"):
+            continue
+        # A restore may undo a pause.
+        names = ("site resume",) if pause.name == "site pause" else ("job resume", "lose disks")
+        ends = (item for item in operations[index:] if item.name in names and item.job_id in ("", pause.job_id))
+        ended_at = math.inf if pause.name == "job stop" else min((item.started_at for item in ends), default=math.inf)
+        if pause.name == "site pause":
+            times = [item.time for item in transcript.list_messages(Upload) if item.hospital_id == pause.number]
+        else:
+            bodies = (entry.body for entry in transcript.list_entries(RoundSaved) if entry.body.job_id == pause.job_id)
+            times = [open_times.get(body.round_id, 0.0) - MAX_OPEN_DELAY_S for body in bodies]
+        count = sum(pause.ended_at < time < ended_at for time in times)
+        verdict.expect("pause", not count, f"{count} uploads or rounds follow {pause}")
 
 
 def check_versions(transcript, verdict):

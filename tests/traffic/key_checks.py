@@ -46,8 +46,9 @@ def check_key_uses(transcript, verdict):
     uses = defaultdict(set)
     for message in transcript.list_messages(Upload):
         plan = transcript.plans.get(message.body.round_id)
-        for index, key_id in enumerate(message.body.manifest.key_ids):
-            uses[key_id].add((plan and plan.job_id, message.body.round_id, message.hospital_id, index))
+        for pad_index, reference in enumerate(message.body.manifest.key_ids):
+            for index, key_id in enumerate(transcript.list_key_ids(reference)):
+                uses[key_id].add((plan and plan.job_id, message.body.round_id, message.hospital_id, pad_index, index))
     for key_id, items in uses.items():
         verdict.expect("P2 one use in all jobs", len(items) == 1, f"key_id={key_id.hex()} has the uses {items}")
 

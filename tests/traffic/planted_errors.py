@@ -266,6 +266,18 @@ def lose_removal(recording, transcript):
     recording.operations = [*recording.operations, Operation("member remove", 0.0, 0.0, number=0)]
 
 
+@plants("pause")
+def ignore_stop(recording, transcript):
+    operation = Operation("job stop", 0.0, 0.0, job_id=get_saved_entry(transcript).body.job_id)
+    recording.operations = [*recording.operations, operation]
+
+
+@plants("pause")
+def ignore_site_pause(recording, transcript):
+    operation = Operation("site pause", 0.0, 0.0, number=get_message(transcript, Upload).hospital_id)
+    recording.operations = [*recording.operations, operation]
+
+
 @plants("model read")
 def read_outdated_model(recording, transcript):
     job_id = get_saved_entry(transcript).body.job_id

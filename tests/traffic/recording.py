@@ -31,7 +31,7 @@ class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
     error: str = ""
     is_required: bool = False
     job_id: str = ""
-    # A removed hospital's ID, the round before which a prune deletes, or the last entry that a restore must keep.
+    # A hospital's ID, the round before which a prune deletes, or the last entry that a restore must keep.
     number: int = 0
     # The SHA-256 of a model that was read, and whether it must be the job's latest one.
     digest: bytes = b""
@@ -58,6 +58,8 @@ class Recording:
     operations: list[Operation]
     disks: dict[str, Disk]
     backup: Disk
+    # The blobs of earlier backups, which were ahead of the coordinators after a loss.
+    archived_blobs: dict[bytes, bytes]
     messages: list[Message] = field(default_factory=list)
     keys: list[Key] = field(default_factory=list)
     stored_models: list[StoredModel] = field(default_factory=list)
@@ -93,6 +95,7 @@ def read_recording(directory):
         list(read_records([directory / OPERATION_FILE_NAME], msgspec.json.Decoder(Operation))),
         {path.name: read_disk(path / "data/replica") for path in layout.cluster_directory.glob("coordinator-*")},
         read_disk(directory / BACKUP_DIRECTORY_NAME),
+        dict(item for path in directory.glob(f"{BACKUP_DIRECTORY_NAME}-*") for item in read_disk(path).blobs.items()),
     )
     for path in (directory / TAP_DIRECTORY_NAME).glob("coordinator-*/"):
         _read_syncs(path, recording)
@@ -119,13 +122,14 @@ def _read_syncs(directory, recording):
 
 
 def _read_hospital_process(path, hospital_id, recording):
-    decoders, sent_parts = {}, BlobReceiver()
+    decoders, sent_parts, supply = {}, BlobReceiver(), recording.scenario.key.supply
+    lifetime_s = supply.lifetime_s - supply.max_key_age_s
     for time, kind, connection_number, data in read_tap(path):
         if kind == Kind.MODEL_STORED:
             recording.stored_models.append(StoredModel(time, hospital_id, data))
         elif kind == Kind.CONNECTED:
             is_session = data in (b"coordinator", b"aggregator")
-            decoder = SessionDecoder(hospital_id, sent_parts) if is_session else KeyDecoder(hospital_id)
+            decoder = SessionDecoder(hospital_id, sent_parts) if is_session else KeyDecoder(hospital_id, lifetime_s)
             decoders[connection_number] = decoder, recording.messages if is_session else recording.keys
         else:
             decoder, items = decoders[connection_number]

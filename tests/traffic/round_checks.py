@@ -74,8 +74,11 @@ class RoundCheck:
         has_pads &= len(manifest.key_ids) == len(recipient_ids)
         if not self._expect("P7 pad count", has_pads, f"{label} has {len(manifest.key_ids)} pads"):
             return
-        keys = [self._transcript.drawn_keys.get(key_id) for key_id in manifest.key_ids]
-        uses = [key and (key.round_id, key.sender_id, key.recipient_id) for key in keys]
+        keys = list(map(self._transcript.find_pad, manifest.key_ids))
+        uses = [
+            key and (self._round_id if key.round_id is None else key.round_id, key.sender_id, key.recipient_id)
+            for key in keys
+        ]
         is_own = uses == [(self._round_id, sender_id, recipient_id) for recipient_id in recipient_ids]
         if not self._expect("P2 key of this round", is_own, f"{label} uses key of another round or link"):
             return

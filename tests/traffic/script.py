@@ -19,9 +19,14 @@ MEAN_COMMAND_GAP_S = 3.0
 MEAN_DISRUPTION_GAP_S = 12.0
 # After a restore, a cluster without a leader for this long needs `padsum recover`.
 RESTORE_TIMEOUT_S = 25.0
+MAX_RECOVERY_COUNT = 3
 SHORT_JOB_ROUND_COUNT = 30
 MAX_UNFINISHED_JOB_COUNT = 7
 MAX_REMOVED_HOSPITAL_COUNT = 1
+
+
+def get_node_id(node):
+    return int(node.name.rpartition("-")[2])
 
 
 class Script:
@@ -37,9 +42,10 @@ class Script:
     async def run_randomly(self, duration_s):
         """The seed fixes the order of the steps. Their times and targets also depend on the cluster."""
         commands = [self.back_up_and_prune, self.prune, self.read_models, self.update_job] * 2
-        commands += [self.pause_job, self.start_short_job, self.replace_job, self.change_members, self.hand_over]
+        commands += [self.pause_job, self.start_short_job, self.replace_job, self.change_leader, self.pause_site]
+        commands += [self.change_members] * 2
         disruptions = [self.wipe_disk, self.restore_old_disk, self.fail_reads, self.fail_reads]
-        disruptions += [self.restart_coordinators, self.restore_majority, self.restore_all]
+        disruptions += [self.restart_coordinators, self.restore_majority, self.restore_all, self.restore_old_disks]
         ends_at = self._harness.started_at + duration_s
 
         async def run_steps(steps, mean_gap_s, generator):
@@ -76,6 +82,9 @@ class Script:
                 error = f"{crash.node_name} exited with code {crash.exit_code}: {crash.log_tail}"
                 operator.record_operation("keep running", get_monotonic_time(), error=error, is_required=True)
 
+    def _list_hospitals(self):
+        return [node for node in self._harness.nodes.values() if node.role == "hospital" and not node.is_retired]
+
     async def _draw_running_job(self):
         jobs = [job for job in await self.operator.list_jobs() if job.status == "running"]
         return self._generator.choice(jobs) if jobs else None
@@ -106,6 +115,18 @@ class Script:
             await self.back_up_and_prune()
             await self._run_job_command("job resume", job)
 
+    async def pause_site(self):
+        node = self._generator.choice(self._list_hospitals())
+        fields = {"directory": self.operator.federation_directory / node.name, "number": get_node_id(node)}
+        await self.operator.run_command("site pause", **fields)
+        await self.read_models()
+        await asyncio.sleep(MEAN_COMMAND_GAP_S)
+
+        async def has_resumed():
+            return not (await self.operator.run_command("site resume", **fields)).returncode
+
+        await self.operator.wait_until(has_resumed, "the site has resumed")
+
     async def start_short_job(self):
         if sum(job.is_unfinished for job in await self.operator.list_jobs()) < MAX_UNFINISHED_JOB_COUNT:
             await self._start_job("fast", f"--set=rounds={SHORT_JOB_ROUND_COUNT}")
@@ -114,6 +135,10 @@ class Script:
         specs = build_job_specs(self._scenario, self._harness.layout)
         job = next(job for job in specs if job.name == name)
         (path := self._harness.layout.directory / f"{name}.toml").write_bytes(encode_table(build_table(specs[job])))
+        if cohort_ids := specs[job].hospital_ids:
+            arguments += (
+                f"--set=hospital_ids={sorted(set(cohort_ids) & set(map(get_node_id, self._list_hospitals())))}",
+            )
         await self.operator.run_command("job start", path, f"--set=interval_s={job.interval_s}", *arguments)
 
     async def replace_job(self):
@@ -134,18 +159,25 @@ class Script:
         nodes, directory = self._harness.nodes, self.operator.federation_directory
         if self._added_count > self._removed_count < MAX_REMOVED_HOSPITAL_COUNT:
             self._removed_count += 1
-            node = self._generator.choice([node for node in nodes.values() if node.role == "hospital"])
+            node = self._generator.choice(self._list_hospitals())
             node.is_retired = True  # It runs on, but may exit.
-            await self.operator.run_command("member remove", node.name, "--yes", number=int(node.name.split("-")[1]))
+            await self._change_roster("member remove", node.name, "--yes", number=get_node_id(node))
         elif self._added_count < MAX_ADDED_HOSPITAL_COUNT:
             self._added_count += 1
-            await self.operator.run_command("member add", "--new-site")
+            await self._change_roster("member add", "--new-site")
             for path in directory.glob("hospital-*"):
                 if path.name not in nodes:
                     self._harness.start_added_node(path.name)
 
-    async def hand_over(self):
-        await self.operator.run_command("handover")
+    async def _change_roster(self, name, *arguments, **fields):
+        async def is_published():
+            return not (await self.operator.run_command("member publish")).returncode
+
+        if (await self.operator.run_command(name, *arguments, **fields)).returncode:
+            await self.operator.wait_until(is_published, "the roster is published")
+
+    async def change_leader(self):
+        await self.operator.run_command(self._generator.choice(("handover", "restart")))
 
     @contextlib.contextmanager
     def _hold_killed(self, nodes, description):
@@ -170,23 +202,39 @@ class Script:
                 for node in nodes:
                     disks.replace_directory(node.data_directory, None)
 
-    async def restore_old_disk(self):
-        copies = {node: self._harness.layout.directory / f"old-{node.name}" for node in self._draw_minority()}
+    @contextlib.contextmanager
+    def _copy_disks(self, nodes):
+        copies = {node: self._harness.layout.directory / f"old-{node.name}" for node in nodes}
         for node, copy in copies.items():
             with node.hold_paused():
                 shutil.copytree(node.data_directory, copy, ignore=shutil.ignore_patterns("etcd"))
-        await asyncio.sleep(MEAN_DISRUPTION_GAP_S)
-        if await self.operator.wait_for_replicas():
-            with self._hold_killed(copies, "old disk at"):
-                for node, copy in copies.items():
-                    disks.replace_directory(node.data_directory, copy)
+        yield copies
         for copy in copies.values():
             shutil.rmtree(copy)
 
+    async def restore_old_disk(self):
+        with self._copy_disks(self._draw_minority()) as copies:
+            await asyncio.sleep(MEAN_DISRUPTION_GAP_S)
+            if await self.operator.wait_for_replicas():
+                with self._hold_killed(copies, "old disk at"):
+                    for node, copy in copies.items():
+                        disks.replace_directory(node.data_directory, copy)
+
+    async def restore_old_disks(self):
+        """A majority or all return to a snapshot. The backup may then be ahead of them, so a new one begins."""
+
+        async def restore_disk(node):
+            disks.replace_directory(node.data_directory, copies[node])
+
+        count = self._generator.choice((len(self._coordinators) // 2 + 1, len(self._coordinators)))
+        if await self.operator.wait_for_replicas():
+            with self._copy_disks(self._generator.sample(self._coordinators, count)) as copies:
+                await asyncio.sleep(MEAN_DISRUPTION_GAP_S)
+                await self._lose_disks(copies, restore_disk, "old disks", needs_new_backup=True)
+
     async def fail_reads(self):
         """One coordinator and two hospitals cannot read, while a backup needs that. One of them restarts."""
-        hospitals = [node for node in self._harness.nodes.values() if node.role == "hospital" and not node.is_retired]
-        nodes = [self._generator.choice(self._coordinators), *self._generator.sample(hospitals, 2)]
+        nodes = [self._generator.choice(self._coordinators), *self._generator.sample(self._list_hospitals(), 2)]
         tap_directory = self._harness.layout.directory / TAP_DIRECTORY_NAME
         flag_paths = [tap_directory / f"{node.name}{READ_ERROR_SUFFIX}" for node in nodes]
         self._read_error_names |= {node.name for node in nodes}
@@ -209,23 +257,28 @@ class Script:
         await self._restore_backup(self._coordinators)
 
     async def _restore_backup(self, nodes):
-        """Lose the disks of `nodes` some rounds after a backup, and follow docs/operations.md."""
-        operator, directory = self.operator, self.operator.federation_directory
-        if not await operator.wait_for_replicas() or not await operator.back_up():
-            return
-        await asyncio.sleep(MEAN_COMMAND_GAP_S)
-        started_at = get_monotonic_time()
+        async def restore_disk(node):
+            disks.replace_directory(node.data_directory, None)
+            arguments = {"directory": self.operator.federation_directory / node.name, "is_required": True}
+            await self.operator.run_command("restore", self.operator.backup_directory, **arguments)
+
+        if await self.operator.wait_for_replicas() and await self.operator.back_up():
+            await asyncio.sleep(MEAN_COMMAND_GAP_S)
+            await self._lose_disks(nodes, restore_disk, "backup")
+
+    async def _lose_disks(self, nodes, restore_disk, description, needs_new_backup=False):
+        """Stop all coordinators, replace the disks of `nodes`, and follow docs/operations.md."""
+        operator = self.operator
         async with operator.backup_lock:
-            with self._hold_killed(self._coordinators, f"restore at {[node.name for node in nodes]}; restart"):
+            started_at = get_monotonic_time()
+            with self._hold_killed(self._coordinators, f"{description} at {[node.name for node in nodes]}; restart"):
                 for node in nodes:
-                    disks.replace_directory(node.data_directory, None)
-                    bundle_directory = directory / node.name
-                    await operator.run_command(
-                        "restore", operator.backup_directory, directory=bundle_directory, is_required=True
-                    )
+                    await restore_disk(node)
                 kept_index = max(read_disk(node.data_directory / "replica").commit_index for node in self._coordinators)
             operator.record_operation("lose disks", started_at, number=kept_index)
-            for _ in range(2):
+            if needs_new_backup and operator.backup_directory.exists():
+                operator.backup_directory.rename(f"{operator.backup_directory}-{started_at:.0f}")
+            for _ in range(MAX_RECOVERY_COUNT):
                 if await operator.wait_for_replicas(timeout_s=RESTORE_TIMEOUT_S, is_required=False):
                     break
                 await operator.run_command("recover", "--yes")

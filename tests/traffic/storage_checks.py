@@ -3,11 +3,11 @@
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.aggregate import decode_aggregate
-from padsum.protocol.log import AggregatesPruned, JobChanged, LogRecovered, RoundSaved
+from padsum.protocol.log import AggregatesPruned, JobChanged, JobScheduled, LogRecovered, RoundSaved
 
 
 def check_majority_syncs(transcript, verdict):
-    for shown_at, entry in transcript.list_shown_rounds():
+    for shown_at, entry in transcript.list_shown_entries(RoundSaved):
         times = transcript.recording.sync_times.get(entry.body.aggregate_digest, {}).values()
         count = sum(time <= shown_at for time in times)
         message = f"round_id={entry.body.round_id} was announced with its aggregate synced at {count} coordinators"
@@ -33,21 +33,22 @@ def check_logs(transcript, verdict):
         ]
         verdict.expect("P3 equal logs", is_chain and is_prefix, f"the committed log of {name} differs from the longest")
     held_hashes = [{entry.entry_hash for entry in disk.entries} for disk in disks.values()]
-    for shown_at, entry in transcript.list_shown_rounds():
+    for shown_at, entry in transcript.list_shown_entries(RoundSaved | JobChanged | JobScheduled):
         count = sum(entry.entry_hash in hashes for hashes in held_hashes)
         is_kept = count >= transcript.majority or may_be_lost(transcript, shown_at, entry)
-        verdict.expect("P3 entry kept", is_kept, f"round_id={entry.body.round_id} is in {count} logs")
+        verdict.expect("P3 entry kept", is_kept, f"index={entry.index}, {entry.body!r:.80}, is in {count} logs")
 
 
 def check_aggregates(transcript, verdict):
     """An aggregate leaves the majority only by a prune: after a backup that has it, or before the operator's round."""
     recording, committed = transcript.recording, transcript.final_log
     pruned_indexes = {item.body.job_id: item.body.checkpoint_index for item in committed if _is_prune(item)}
+    saved_digests = {*recording.backup.blobs, *recording.archived_blobs}
     prunes = [operation for operation in recording.operations if operation.name == "prune"]
     for entry in committed:
         if isinstance(body := entry.body, RoundSaved) and entry.entry_hash in transcript.shown_entries:
             count = sum(body.aggregate_digest in disk.blobs for disk in recording.disks.values())
-            is_released = body.aggregate_digest in recording.backup.blobs or any(
+            is_released = body.aggregate_digest in saved_digests or any(
                 body.round_id < prune.number and prune.job_id in ("", body.job_id) for prune in prunes
             )
             is_pruned = is_released and entry.index < pruned_indexes.get(body.job_id, 0)
@@ -89,7 +90,7 @@ def rebuild_digest(blobs, bodies):
 def check_operations(transcript, verdict):
     """A model that the operator reads is a version of its job, and not older than a round saved before the read."""
     final_hashes = {entry.entry_hash for entry in transcript.final_log}
-    kept_rounds = [item for item in transcript.list_shown_rounds() if item[1].entry_hash in final_hashes]
+    kept_rounds = [item for item in transcript.list_shown_entries(RoundSaved) if item[1].entry_hash in final_hashes]
     for operation in transcript.recording.operations:
         label = f"{operation.name} of job_id={operation.job_id}" if operation.job_id else operation.name
         if operation.is_required:

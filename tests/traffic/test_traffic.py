@@ -31,7 +31,7 @@ async def run_script(harness, client):
     script = Script(harness, client, SEED)
     await script.wait_for_jobs()
     await asyncio.gather(script.update_job(), script.wipe_disk())
-    await script.back_up_and_prune()
+    await script.pause_job()
     await script.finish_run()
 
 

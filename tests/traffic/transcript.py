@@ -6,10 +6,14 @@ from collections import defaultdict
 import msgspec
 
 from padsum.bench.jobs import list_jobs
+from padsum.keys.link import MAC_KEY_BYTES
+from padsum.keys.wire import KEY_ID_SIZE
 from padsum.learning.signed_job import JobDescription
+from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.log import Entry, JobChanged, LogRecovered, RoundSaved
 from padsum.protocol.messages import BlobPart, JobAccepted, JobOffer
 from padsum.protocol.round_messages import Open
+from tests.traffic.decoding import decode_key_offers, decode_pad_reference
 
 
 class Transcript:
@@ -35,6 +39,9 @@ class Transcript:
         committed = (entry for disk in recording.disks.values() for entry in disk.entries[: disk.commit_index])
         self.entries = {entry.entry_hash: entry for entry in (*committed, *recording.backup.entries)}
         self.entries |= {entry_hash: entry for entry_hash, (_, entry) in self.shown_entries.items()}
+        self._offered_ids = dict(
+            item for report in self.list_messages(KeyReport) for item in decode_key_offers(report.body)
+        )
         self.blobs = self._collect_blobs()
         self.cohorts = self._find_cohorts()
         self.versions = self._find_versions()
@@ -42,13 +49,29 @@ class Transcript:
     def list_messages(self, message_type, round_id=None):
         return self._messages.get((message_type, round_id), [])
 
+    def list_key_ids(self, reference):
+        """Return the keys of the pad that a manifest names. One that was never offered is empty."""
+        if len(reference) == KEY_ID_SIZE:
+            return [reference]
+        return [self._offered_ids.get(position, b"") for position in decode_pad_reference(reference)]
+
+    def find_pad(self, reference):
+        """Return a Key with the pad's bytes, or None unless all its keys were drawn for one link."""
+        keys = [self.drawn_keys.get(key_id) for key_id in self.list_key_ids(reference)]
+        if not all(keys) or len({(key.sender_id, key.recipient_id) for key in keys}) != 1:
+            return None
+        if keys[0].round_id is not None:
+            return keys[0]
+        material = b"".join(key.material for key in keys)[MAC_KEY_BYTES:]
+        return keys[0]._replace(material=material, expires_at=min(key.expires_at for key in keys))
+
     def list_entries(self, body_type):
         """Return the entries that were ever known to be committed, including those that a recovery has given up."""
         return [entry for entry in self.entries.values() if isinstance(entry.body, body_type)]
 
-    def list_shown_rounds(self):
-        """Return (time, entry) for each saved round of which a hospital was told."""
-        return [item for item in self.shown_entries.values() if isinstance(item[1].body, RoundSaved)]
+    def list_shown_entries(self, body_type):
+        """Return (time, entry) for each one of which a hospital was told."""
+        return [item for item in self.shown_entries.values() if isinstance(item[1].body, body_type)]
 
     def _collect_blobs(self):
         parts = defaultdict(dict)

@@ -52,12 +52,13 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         },
         "network": {"round_trip_ms": generator.choice((1, 10))},
         "policy": {"collusion_threshold": threshold, "min_participants": 10 + threshold},
-        "rounds": {"timeout_s": 8},
+        "rounds": {"timeout_s": 8, "max_active_jobs": 4 if seed % 3 == 0 else 128},
         "learning": {"lifetime_epsilon": 500},
         "key": {
             "rate_bytes_per_s": 4000,
-            "lifetime_s": 30,
+            "lifetime_s": 30 if seed % 4 else 90,
             "initial_age_s": 20,
+            "standard_only": seed % 4 == 0,
             "site_bytes_per_s": 3000 * hospital_count,
             "trunk": [
                 {
