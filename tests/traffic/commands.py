@@ -17,6 +17,10 @@ POLL_INTERVAL_S = 0.5
 LIVENESS_TIMEOUT_S = 180.0
 
 
+def is_running(job):
+    return job.status == "running" and not job.is_finished
+
+
 class Operator:
     def __init__(self, harness, client):
         self.harness, self.client = harness, client
@@ -98,14 +102,14 @@ class Operator:
 
         return await self.wait_until(are_replicas_ready, "all replicas vote", **options)
 
-    async def wait_for_rounds(self, count=1, job_count=1):
-        """Wait for `job_count` jobs, and until each running one has saved `count` more rounds."""
+    async def wait_for_rounds(self, job_count=1, **options):
+        """Wait for `job_count` jobs, and until each running one has saved another round."""
         first_counts = {}
 
         async def have_jobs_advanced():
             jobs = await self.list_jobs()
-            counts = {job.job_id: job.saved_round_count for job in jobs if job.status == "running"}
+            counts = {job.job_id: job.saved_round_count for job in jobs if is_running(job)}
             gains = [value - first_counts.setdefault(job_id, value) for job_id, value in counts.items()]
-            return len(jobs) >= job_count and min(gains, default=count) >= count
+            return len(jobs) >= job_count and all(gains)
 
-        return await self.wait_until(have_jobs_advanced, f"each running job saves {count} more rounds")
+        return await self.wait_until(have_jobs_advanced, "each running job saves a round", **options)

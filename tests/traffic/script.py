@@ -11,7 +11,7 @@ from padsum.bench.provision import build_job_specs
 from padsum.clock import get_monotonic_time
 from padsum.config.toml import build_table, encode_table
 from tests.traffic.cluster import MAX_ADDED_HOSPITAL_COUNT
-from tests.traffic.commands import Operator
+from tests.traffic.commands import Operator, is_running
 from tests.traffic.recording import read_disk
 from tests.traffic.tap import READ_ERROR_SUFFIX, TAP_DIRECTORY_NAME
 
@@ -56,15 +56,15 @@ class Script:
                         return
                     await step()
 
-        await self.wait_for_jobs()
+        await self.wait_for_jobs(timeout_s=MEAN_DISRUPTION_GAP_S, is_required=False)
         await asyncio.gather(
             run_steps(commands, MEAN_COMMAND_GAP_S, random.Random(self._generator.random())),
             run_steps(disruptions, MEAN_DISRUPTION_GAP_S, random.Random(self._generator.random())),
         )
         await self.finish_run()
 
-    async def wait_for_jobs(self):
-        await self.operator.wait_for_rounds(job_count=len(list_jobs(self._scenario)))
+    async def wait_for_jobs(self, **options):
+        await self.operator.wait_for_rounds(len(list_jobs(self._scenario)), **options)
 
     async def finish_run(self):
         """Every job goes on, and its model is then read from coordinators that have only their disks."""
@@ -86,7 +86,7 @@ class Script:
         return [node for node in self._harness.nodes.values() if node.role == "hospital" and not node.is_retired]
 
     async def _draw_running_job(self):
-        jobs = [job for job in await self.operator.list_jobs() if job.status == "running"]
+        jobs = [job for job in await self.operator.list_jobs() if is_running(job)]
         return self._generator.choice(jobs) if jobs else None
 
     async def _run_job_command(self, name, job, *arguments):

@@ -36,6 +36,9 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
     """Four jobs share one device per site and a trunk. `fast` has a checkpoint every 25 s, and `slow` has none."""
     generator = random.Random(seed)
     threshold = 1 + (hospital_count >= 16)
+    # A pad from a device takes at least 640 bytes, so the links would not sustain four rounds per second.
+    has_devices = seed % 4 == 0
+    fast_interval_s = 2 if has_devices else 0.25
 
     def draw_cohort(outsider_count):
         return sorted(generator.sample(range(hospital_count), hospital_count - outsider_count))
@@ -56,9 +59,9 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         "learning": {"lifetime_epsilon": 500},
         "key": {
             "rate_bytes_per_s": 4000,
-            "lifetime_s": 30 if seed % 4 else 90,
+            "lifetime_s": 90 if has_devices else 30,
             "initial_age_s": 20,
-            "standard_only": seed % 4 == 0,
+            "standard_only": has_devices,
             "site_bytes_per_s": 3000 * hospital_count,
             "trunk": [
                 {
@@ -70,7 +73,12 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         },
         "training": {"duration_s": 0.05, "duration_sigma": 0.5},
         "jobs": [
-            {"name": "fast", "parameters": 500, "interval_s": 0.25, "hospital_ids": draw_cohort(outsider_count)},
+            {
+                "name": "fast",
+                "parameters": 500,
+                "interval_s": fast_interval_s,
+                "hospital_ids": draw_cohort(outsider_count),
+            },
             {"name": "slow", "parameters": 60_000, "interval_s": 12, "hospital_ids": draw_cohort(outsider_count)},
             {"name": "bulk", "parameters": 20_000, "interval_s": 0, "hospital_ids": draw_cohort(outsider_count // 2)},
             {"name": "roster", "parameters": 3000, "interval_s": 2},
