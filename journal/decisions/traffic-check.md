@@ -1,0 +1,72 @@
+# A lasting check of recorded traffic
+
+A model that wrote none of the daemons wrote `tests/traffic/` and made these runs.
+
+## The problem
+
+`padsum verify` and the simulation judge what the nodes say about themselves. The earlier black-box checks lived outside the project and decoded one
+protocol version with one job, so each release needed a port, and many jobs had no such check at all.
+
+## What is promised, and what this check sees
+
+The sources are the project's brief, the README, and the pages that the table names.
+
+| Promise | Source | Checked here |
+|---|---|---|
+| No server or hospital sees another's update (P1) | brief, README | Yes: every upload and response is recomputed bit for bit |
+| One plan and one list per round, a quorum of confirmations, T + 1 spanning groups | `protocol.md`, H1 to H6 | Yes, for honest nodes |
+| No key byte is used twice or after expiry, in any job (P2) | brief, README | Yes, by key ID and by content, also for buffered device key |
+| Key of an abandoned round is destroyed (P2) | brief, README | Only that it is never used again. Zeroing does not show on a connection |
+| Masks come straight from the key, not from a seed | brief | Yes: the key has at least the pad's entropy, and the pad follows from it |
+| A round is saved only once a majority has it on disk (P3) | brief, README | Yes: fsync of content and name before the first announcement |
+| Saved rounds and job changes survive old or empty disks at a minority; beyond that, only `recover` gives any up | `replication.md` | Yes |
+| Each job's versions only rise at each hospital (P4) | brief, README | Yes: stored models, and models under which it uploads |
+| The aggregate is the exact sum (P5), of at least 10 hospitals (P6) | brief, README | Yes, also for rounds that were closed and never saved |
+| Protection is never lowered when key is short (P7) | brief, README | Yes, with key that binds all the time |
+| Links of a site or trunk share one rate | `key-delivery.md` | Yes |
+| Only the cohort gets a job's settings, sums and models | `protocol.md`, `jobs.md` | Yes, on connections and on disk |
+| A removed hospital takes no further part | `operations.md` | Yes |
+| A paused site sends no update; a paused or stopped job opens no round | `hospital.md`, `jobs.md` | Yes |
+| A prune keeps each job's last model, and with a retention deletes only what the backup holds | `operations.md` | Yes |
+| A backup is current and gives every job's model; so does a restored or recovered cluster | `operations.md` | Yes |
+| A read error is never taken for absent data | `replication.md` | By its effects: errors at `open` in one coordinator and two hospitals |
+| Crashes, slow sites and dropouts do not stall training | brief | Only that every job saves a round after the faults. `padsum bench` has the rates |
+| Paced jobs are on time, and share key max-min fairly | `rounds.md` | No; `padsum bench` |
+| Differential privacy, ledgers and lifetime budgets | `privacy.md` | No; `padsum verify` and the simulation |
+| Privacy against coordinators that lie | `protocol.md` | No; `tests/protocol/test_transcript_privacy.py` |
+| Refusals, approvals, revocations, upgrades | `hospital.md`, `operations.md` | No; `tests/cluster/` and `tests/released/` |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Proxies that end TLS, as in the earlier checks | Not built. They need every node's key, and put all traffic through one process, which slowed those checks. They also miss fsyncs, so P3 shows only after a crash |
+| Hooks on `Connection.send` and the key client | Not built. They sit above the send queue and its expiry check, and move with every refactoring |
+| **A tap on `ssl.SSLObject.read` and `write` in each hospital, and on `os.fsync` in each coordinator** | Chosen. It sees the bytes below all of padsum, in 140 lines, and the benchmark's harness supplies the cluster and most faults |
+| Decode each upload to an update | Not built. Without a spare holder an upload lacks one share, and a narrow field hides multiples of the prime |
+| **Recompute each upload from the benchmark's recorded update and the delivered key** | Chosen. Equal bytes tie the recorded update to the wire, and the sum is then compared in the integers |
+
+The tap runs inside the daemon, so it would not notice a second TLS library. The encodings of messages, pads and checksums come from padsum. The polynomials, masks and ranks do not.
+
+## Mistakes of the checker
+
+- A subclass in `SSLContext.sslobject_class` recorded nothing, because padsum sets its own. The methods of the base class are replaced instead.
+- A WebSocket can start on a connection that has carried a health request. Missing that lost 77% of the key, and the check failed as it should.
+- A search for 8-byte pieces of updates missed a planted leak on some runs: noisy updates have about 2 bits per value, and such pieces had been filtered out. It now compares 32-byte blocks.
+- A finished job keeps the status `running`, so seed 3 waited twice for its next round.
+
+## Runs
+
+On a shared machine with 32 cores and a load of 50 to 110. Each run has 18 hospitals and four jobs at its start.
+
+| Seed | Settings | Saved rounds | Uploads | Result |
+|---|---|---|---|---|
+| 1 | 1 aggregator node | 381 | 5,795 | pass |
+| 2 | | 631 | 9,644 | pass |
+| 3 | 1 aggregator node | 2,621 | 40,312 | pass, but for the checker's wait for a finished job |
+| 4 | devices, fast job at 0.25 s | 313 | 5,023 | no violation of P1 to P7; find 1 |
+
+## Finds
+
+1. With standard devices and shared capacity, an overloaded job with tiny pads starved a paced job that was below its share: 0 rounds in 130 s without any fault.
+   A pad of 72 bytes takes 640 bytes of device key. The check's own fast job runs at 2 s with devices, so that it tests the promises and not an overload.
