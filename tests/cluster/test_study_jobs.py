@@ -54,6 +54,7 @@ def test_evaluation_reports_the_given_thresholds(federation, tmp_path):
     path = write_model(federation, tmp_path / "model.safetensors", 0.7)
     output = run_padsum("job", "evaluate", federation, path, "--set", COHORT).stdout
     assert "epsilon 3.5" in output and "Results of 11 hospitals" in output and "(balanced)" in output
+    assert "Missing" not in output
     report = json.loads(run_padsum("report", federation, "--json", "--data", federation.parent / "dataset").stdout)
     measured, exact = (report[name]["pneumonia"] for name in ("test_metrics", "local_metrics"))
     assert measured["thresholds"] == pytest.approx(exact["thresholds"], abs=0.05)

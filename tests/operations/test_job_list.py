@@ -12,7 +12,7 @@ async def test_list_compares_unfinished_and_recent_jobs_whose_models_remain():
         JobInfo(number, 0.0, "a\x1b[2J", str(number), status) for number, status in enumerate(statuses, 1)
     ]
     source.get_progress.side_effect = [
-        mock.Mock(job=JobSpec(), best_evaluation=mock.Mock(mean_auc=0.8126)),
+        mock.Mock(job=JobSpec(), best_evaluation=mock.Mock(mean_auc=0.8126, standard_error=0.02)),
         PrunedError(),
         mock.Mock(job=JobSpec(privacy=PrivacySettings(epsilon=2)), best_evaluation=None),
     ]
@@ -20,4 +20,4 @@ async def test_list_compares_unfinished_and_recent_jobs_whose_models_remain():
     assert [job["differing_settings"] for job in jobs] == [None, {"privacy.epsilon": 8}, None, {"privacy.epsilon": 2}]
     assert [job["best_auc"] for job in jobs] == [None, 0.8126, None, None]
     lines = format_jobs(jobs).splitlines()
-    assert "0.813" in lines[2] and lines[4].endswith("privacy.epsilon=2") and "\x1b" not in lines[1]
+    assert "0.813 +- 0.020" in lines[2] and lines[4].endswith("privacy.epsilon=2") and "\x1b" not in lines[1]

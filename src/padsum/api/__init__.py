@@ -15,7 +15,7 @@ from padsum.api.federation import (
 )
 from padsum.api.models import load_model, save_model
 from padsum.api.prediction import Predictions, predict
-from padsum.api.reports import build_report, save_report
+from padsum.api.reports import build_report, format_report, save_report
 from padsum.api.simulation import SimulationResult, simulate_job
 from padsum.api.study import build_count_job, build_evaluation_job, count_cases, evaluate_model
 
@@ -30,6 +30,7 @@ __all__ = [
     "evaluate_model",
     "export_model",
     "fetch_model",
+    "format_report",
     "import_data",
     "list_jobs",
     "load_model",

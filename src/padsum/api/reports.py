@@ -72,6 +72,13 @@ def compute_local_metrics(
     return dict(zip(weights.job.labels, metrics, strict=True))
 
 
+def format_report(report: "Report") -> str:
+    """Return the federation's test results or counts as text tables."""
+    from padsum.learning.report.text import format_results
+
+    return format_results(report)
+
+
 def save_report(report: "Report", output_path: PathLike, *, overwrite: bool = False) -> None:
     """Write one HTML page without scripts or external files."""
     from padsum.learning.report.page import render_page

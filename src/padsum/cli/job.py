@@ -123,11 +123,11 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
 
 
 def _print_results(directory: Path, job_id: str, timeout_s: float, prevalences: dict[str, float]) -> None:
+    from padsum.api.reports import format_report
     from padsum.api.study import wait_for_report
-    from padsum.learning.report.text import format_results
 
     typer.echo("Waiting for the result. The job goes on after an interrupt, and `padsum report` shows it.", err=True)
-    typer.echo(format_results(wait_for_report(directory, job_id, timeout_s, prevalences)))
+    typer.echo(format_report(wait_for_report(directory, job_id, timeout_s, prevalences)))
 
 
 @app.command("update")

@@ -11,6 +11,7 @@ from padsum.config.toml import Table, build_table, flatten_table, format_value
 from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
 from padsum.formatting import replace_control_characters
+from padsum.learning.evaluation import format_auc
 from padsum.learning.progress import JobProgress
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.results import ResultSource
@@ -32,12 +33,19 @@ async def compare_jobs(source: ResultSource, ended_count: int = DEFAULT_COMPARED
         if job.number not in omitted_numbers and (progress := await fetch_remaining_progress(source, job)):
             progresses[job.number] = progress
     settings = {job.number: _list_settings(job, progresses[job.number]) for job in jobs if job.number in progresses}
-    keys = _find_differing_keys(list(settings.values()))
+    kinds = {table["kind"] for table in settings.values()}
+    keys_by_kind = {
+        kind: ["kind"] * (kind != "training")
+        + _find_differing_keys([item for item in settings.values() if item["kind"] == kind])
+        for kind in kinds
+    }
     rows = []
     for job in jobs:
         best = progresses[job.number].best_evaluation if job.number in progresses else None
-        differences = {key: settings[job.number].get(key) for key in keys} if job.number in settings else None
-        rows.append(describe_job(job) | {"best_auc": best and best.mean_auc, "differing_settings": differences})
+        table, auc = settings.get(job.number), best and best.mean_auc
+        differences = None if table is None else {key: table.get(key) for key in keys_by_kind[table["kind"]]}
+        error = None if best is None or auc is None else best.standard_error
+        rows.append(describe_job(job) | {"best_auc": auc, "best_auc_error": error, "differing_settings": differences})
     return rows
 
 
@@ -50,7 +58,7 @@ def describe_job(job: JobInfo) -> dict[str, Any]:
 
 def format_jobs(jobs: Sequence[dict[str, Any]]) -> str:
     """Return the table for the result of `compare_jobs`."""
-    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {:<16}  {:>8}  {}"
+    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {:<16}  {:>14}  {}"
     names = ["(pruned)" if job["name"] is None else repr(job["name"]) for job in jobs]
     width = max(map(len, ["Name", *names]))
     title = "Name".ljust(width) + "  Differing settings" * any(job["differing_settings"] for job in jobs)
@@ -63,7 +71,7 @@ def format_jobs(jobs: Sequence[dict[str, Any]]) -> str:
             f"{job['round_count']}/{job['planned_round_count'] or '?'}",
             f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none",
             job["job_id"] or "?",
-            "-" if job["best_auc"] is None else f"{job['best_auc']:.3f}",
+            "-" if job["best_auc"] is None else format_auc(job["best_auc"], job["best_auc_error"]),
             " ".join([name.ljust(width + 1), *starmap(_format_setting, (job["differing_settings"] or {}).items())]),
         )
         for job, name in zip(jobs, names, strict=True)

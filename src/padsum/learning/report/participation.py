@@ -19,7 +19,7 @@ class HospitalParticipation(msgspec.Struct, frozen=True):
 
 
 class StatisticRound(msgspec.Struct, frozen=True):
-    """`missing_hospitals` were members during the round."""
+    """`missing_hospitals` were members of the cohort during the round."""
 
     kind: RoundKind
     round_id: int
@@ -31,6 +31,7 @@ class Participation:
 
     def __init__(self, progress: JobProgress) -> None:
         self.names: dict[int, str] = {}
+        self._cohort_ids = progress.job.cohort_ids
         self._round_counts: Counter[int] = Counter()
         self._missed_counts: Counter[int] = Counter()
         self._kinds: dict[int | None, RoundKind] = {item.round_id: "evaluation" for item in progress.evaluations}
@@ -46,7 +47,7 @@ class Participation:
         self._test_ids: frozenset[int] = frozenset()
 
     def add_round(self, round_id: int, participant_ids: Sequence[int], member_ids: Collection[int]) -> None:
-        missing_ids = sorted(set(member_ids).difference(participant_ids))
+        missing_ids = sorted(self._select_cohort(member_ids).difference(participant_ids))
         self._round_counts.update(participant_ids)
         self._missed_counts.update(missing_ids)
         if round_id in self._kinds:
@@ -60,7 +61,7 @@ class Participation:
             HospitalParticipation(
                 self._get_name(key), self._round_counts[key], key in self._test_ids, key, member_counts[key]
             )
-            for key in sorted({*member_counts, *self.names})
+            for key in sorted(self._select_cohort(self.names).union(member_counts))
         )
 
     def list_statistic_rounds(self) -> tuple[StatisticRound, ...]:
@@ -68,6 +69,9 @@ class Participation:
             StatisticRound(self._kinds[round_id], round_id, tuple(map(self._get_name, missing_ids)))
             for round_id, missing_ids in sorted(self._missing_ids.items())
         )
+
+    def _select_cohort(self, member_ids: Collection[int]) -> set[int]:
+        return set(member_ids).intersection(self._cohort_ids or member_ids)
 
     def _get_name(self, hospital_id: int) -> str:
         return self.names.get(hospital_id, f"hospital-{hospital_id}")
