@@ -1,3 +1,4 @@
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -298,3 +299,20 @@ async def test_report_omits_the_rounds_that_a_recovery_has_discarded(
     _, participation, _ = await fetch_job_results(Archive(log, tmp_path), None)
 
     assert [item.name for item in participation.list_hospitals()] == [f"hospital-{key}" for key in expected_round_ids]
+
+
+async def test_concurrent_job_lists_share_reads_and_miss_no_earlier_entry(tmp_path):
+    class SlowLog(MemoryLog):
+        async def read_entries(self, first_index, count):
+            await asyncio.sleep(0)
+            return await super().read_entries(first_index, count)
+
+    archive = Archive(log := SlowLog("a"), tmp_path)
+    first_list = asyncio.create_task(archive.list_jobs())
+    while not log.read_count:
+        await asyncio.sleep(0)
+    log.append_entry(JobChanged("running", next(iter(log.blobs)), True))
+    log.state.index += 1
+    lists = await asyncio.gather(*(archive.list_jobs() for _ in range(100)))
+    assert len(await first_list) == 1 and {len(jobs) for jobs in lists} == {2}
+    assert log.read_count <= len(log.entries) + 2

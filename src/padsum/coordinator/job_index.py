@@ -91,6 +91,7 @@ class JobIndex:
         self._content = _read_file(self._path)
         self._saved_index, self._saved_bytes = self._content.index, 0
         self._lock = asyncio.Lock()
+        self._started_read_count = self._finished_read_number = 0
 
     @property
     def recovery_indexes(self) -> list[int]:
@@ -112,9 +113,13 @@ class JobIndex:
     async def read_jobs(self) -> list[IndexedJob]:
         """Read the entries since the previous call, and return all jobs, the oldest first.
 
-        A cancelled call keeps its progress.
+        A cancelled call keeps its progress. The calls that arrive during one read share the next.
         """
+        started_count = self._started_read_count
         async with self._lock:
+            if self._finished_read_number > started_count:
+                return list(self._content.jobs)
+            self._started_read_count, self._finished_read_number = self._started_read_count + 1, 0
             last_entries = await self._log.read_entries(self._content.index, 1) if self._content.index else []
             if [entry.entry_hash for entry in last_entries] != [self._content.entry_hash]:
                 self._content = _IndexFile(FORMAT_VERSION)
@@ -138,6 +143,7 @@ class JobIndex:
                     # Up to 0.4.0, a new job replaced its predecessor. No model is left to show that it had finished.
                     job.info = replace(job.info, status="ended")
                 number = max(number, job.info.number)
+            self._finished_read_number = self._started_read_count
             return list(content.jobs)
 
     async def list_jobs(self) -> tuple[JobInfo, ...]:

@@ -1,7 +1,8 @@
 """Whether a hospital accepts a job: the operator's signature, and the hospital's own settings and data."""
 
 import math
-from collections.abc import Collection
+import weakref
+from collections.abc import Callable, Collection
 from datetime import UTC, datetime
 
 import msgspec
@@ -60,6 +61,7 @@ class JobVerifier:
     def __init__(self, trust: Trust | None) -> None:
         self.trust = trust
         self._verified_progress: JobProgress | None = None
+        self._get_verified_parameters: Callable[[], object] = lambda: None
         self._first_progress: JobProgress | None = None
 
     def verify_statement(self, signed_job: SignedJob | None) -> JobProgress:
@@ -74,13 +76,13 @@ class JobVerifier:
 
     def verify_model(self, model: GlobalModel) -> None:
         progress, verified = model.progress, self._verified_progress
-        if progress is verified and progress.round_count:
+        if progress is verified and (progress.round_count or model.parameters is self._get_verified_parameters()):
             return
         is_signature_known = verified is not None and verified.signed_job == progress.signed_job
         signed_digest = verify_progress(progress, None if is_signature_known else self.trust).parameter_digest
         if signed_digest and not progress.round_count and not _has_signed_parameters(model, signed_digest):
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
-        self._verified_progress = progress
+        self._verified_progress, self._get_verified_parameters = progress, weakref.ref(model.parameters)
 
     def check_expiry(self, signed_job: SignedJob) -> None:
         """Call for a verified statement that this hospital has not accepted yet. A signature proves no time."""
