@@ -36,3 +36,16 @@ With 128 running jobs and 40 hospitals:
 
 They stay in the state, and so in the header of each segment of 512 entries. A site restores a lost ledger from them job by job, so one sum per hospital
 cannot replace them: the site could not tell which of its own accounts the sum includes. Untried: move closed jobs' costs into a permanent blob that the state names by its digest.
+
+## A job's failure stays its own
+
+| Failure | Now | Rejected |
+|---|---|---|
+| An exception in `apply_aggregate` | The leader abandons the round and pauses the job. A follower or a hospital retries that job alone | Only abandoning the round: each repeat would spend key and budget |
+| An exception in an operator's request, or in the start of a queued job | That request fails, or the start is retried | The same for replication's requests, and for the leader's adoption of a committed entry: their state may be half changed, so the process still stops |
+
+Concurrent starts each reported that they fit, since the key check counted only jobs with a planned round. A start's estimate now counts from its check until its first plan.
+The leader keeps only the settings and the digest of a queued job's model, and followers keep nothing; the start reads the blob again.
+
+Commit `7873807e` passed the configured round timeout to the key check because of a wrong diagnosis, and its test passed without it. The change is needed all the same:
+with `timeout_s=300`, 630 s of a 900 s key lifetime are usable instead of 828, so a job in between was admitted and could never run. The test now shows that.

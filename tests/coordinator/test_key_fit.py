@@ -19,26 +19,28 @@ GROUPS = SharedCapacity(50_000, (Trunk(IDS[:16], IDS[16:], 15_000),)).list_group
 JOB = create_vector_job(150_000)
 
 
-def create_capacity(demands=(), lifetime_s=900.0, **settings):
-    rates = np.full((20, 20), 10_000.0)
-    return KeyCapacity(
-        create_policy(20), RoundSettings(**settings), list(IDS), rates, GROUPS, lifetime_s, list(demands)
-    )
+def create_capacity(lifetime_s=900.0, rate=10_000.0, **settings):
+    rates = np.full((20, 20), rate)
+    return KeyCapacity(create_policy(20), RoundSettings(**settings), list(IDS), rates, GROUPS, lifetime_s)
 
 
 @pytest.mark.parametrize("lifetime_s", [900.0, np.inf])
 @pytest.mark.parametrize("scheme", ["striped", "graph"])
 def test_job_that_fits_gets_no_warning(lifetime_s, scheme):
-    assert create_capacity(lifetime_s=lifetime_s, scheme=scheme).check_job(JOB, 600) is None
+    capacity = create_capacity(lifetime_s=lifetime_s, scheme=scheme)
+    assert capacity.check_load(capacity.check_job(JOB, 600), []) is None
 
 
 def test_configured_timeout_decides_how_long_key_is_usable():
-    assert create_capacity(lifetime_s=10.0, timeout_s=3.0).check_job(create_vector_job(25), 60) is None
+    """Of 900 s, the default timeout leaves 828 and the longer one 630."""
+    assert 630 < create_capacity(rate=18.5).check_job(JOB, 60).period_s < 828
+    with pytest.raises(ConfigError, match="can never hold"):
+        create_capacity(rate=18.5, timeout_s=300.0).check_job(JOB, 60)
 
 
 def test_sparse_graph_admits_a_job_that_fits():
     capacity = create_capacity(scheme="graph", graph_degree=6)
-    assert capacity.check_job(create_vector_job(25), 600) is None
+    assert capacity.check_load(capacity.check_job(create_vector_job(25), 600), []) is None
     with pytest.raises(ConfigError, match="can never hold"):
         capacity.check_job(create_vector_job(32_000_000), 600)
 
@@ -46,8 +48,10 @@ def test_sparse_graph_admits_a_job_that_fits():
 def test_warning_names_the_trunk_that_a_running_job_needs_too():
     running = JobDemand(KeyDemand(Layout("striped", IDS, IDS[:16]), 9000), period_s=40, interval_s=60)
 
-    assert create_capacity().check_job(JOB, 60) is None
-    assert "of the key of trunk 1" in create_capacity([running]).check_job(JOB, 60)
+    demand = (capacity := create_capacity()).check_job(JOB, 60)
+
+    assert capacity.check_load(demand, []) is None
+    assert "of the key of trunk 1" in capacity.check_load(demand, [running])
 
 
 def test_job_that_never_fits_is_refused_with_a_setting_that_does():
@@ -56,4 +60,5 @@ def test_job_that_never_fits_is_refused_with_a_setting_that_does():
         create_capacity().check_job(job, 3600)
 
     fraction = float(re.search(r"coordinate_fraction = (\S+)", str(error.value))[1])
-    assert create_capacity().check_job(replace(job, coordinate_fraction=fraction, hospital_ids=IDS[:16]), 3600) is None
+    demand = create_capacity().check_job(replace(job, coordinate_fraction=fraction, hospital_ids=IDS[:16]), 3600)
+    assert create_capacity().check_load(demand, []) is None

@@ -16,6 +16,7 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS, Policy
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobSchedule
 from padsum.protocol.messages import BudgetReport
+from padsum.scheduling.admission import JobDemand
 from padsum.scheduling.settings import RoundSettings
 
 MAX_LISTED_HOSPITAL_COUNT = 20
@@ -26,6 +27,8 @@ class Admission:
         self._leader, self._policy, self._settings = leader, policy, settings
         # By job ID, between `check_start` and `end_start`. No hospital has reserved their budgets yet.
         self._starting_jobs: dict[str, JobProgress] = {}
+        # By job ID, from its last check. It counts until the job has planned a round.
+        self._estimated_demands: dict[str, JobDemand] = {}
 
     async def check_start(self, model: GlobalModel, schedule: JobSchedule) -> tuple[list[str], list[str]]:
         """Also return a note on each check that has passed."""
@@ -47,6 +50,8 @@ class Admission:
 
     def end_start(self, job_id: str) -> None:
         self._starting_jobs.pop(job_id, None)
+        for key in self._estimated_demands.keys() - self._starting_jobs.keys() - self._leader.state.jobs.keys():
+            del self._estimated_demands[key]
 
     async def check_update(self, previous: GlobalModel, model: GlobalModel) -> list[str]:
         warnings, job = [], self._leader.state.get_job(model.job_id)
@@ -75,11 +80,29 @@ class Admission:
 
     async def _check_key(self, progress: JobProgress, schedule: JobSchedule) -> list[str] | None:
         """Return None if the links' capacity is unknown."""
-        if (capacity := capture_key_capacity(self._leader, self._policy, self._settings, progress.job_id)) is None:
+        if (capacity := capture_key_capacity(self._leader, self._policy, self._settings)) is None:
             return None
         interval_s = self._settings.interval_s if schedule.interval_s is None else schedule.interval_s
-        warning = await asyncio.to_thread(capacity.check_job, progress.job, interval_s)
+        if (demand := await asyncio.to_thread(capacity.check_job, progress.job, interval_s)) is None:
+            return []
+        # Without an await in between, so that the later of two concurrent checks counts the earlier one.
+        other_demands = self._list_demands(progress.job_id)
+        self._estimated_demands[progress.job_id] = demand
+        warning = await asyncio.to_thread(capacity.check_load, demand, other_demands)
         return [warning] if warning else []
+
+    def _list_demands(self, excluded_job_id: str) -> list[JobDemand]:
+        """Return those of the jobs that run or are starting."""
+        state, starting_jobs = self._leader.state, self._starting_jobs
+        demands = {
+            job_id: demand
+            for job_id, demand in self._estimated_demands.items()
+            if state.get_job(job_id).is_running or (job_id in starting_jobs and job_id not in state.jobs)
+        }
+        for job_id, job in self._leader.jobs.items():
+            if (scheduler := job.scheduler).key_demand is not None:
+                demands[job_id] = JobDemand(scheduler.key_demand, scheduler.period_s, scheduler.settings.interval_s)
+        return [demand for job_id, demand in demands.items() if job_id != excluded_job_id]
 
     def _check_budgets(self, progress: JobProgress, reserved_cost: float) -> list[str]:
         """Each member has reserved `reserved_cost` for this job already."""

@@ -8,6 +8,7 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from padsum.coordinator import requests
@@ -143,7 +144,7 @@ class JobControl:
     async def _schedule_job(self, job_id: str, request: requests.ScheduleJob) -> list[str]:
         if (job := self._require_job(job_id)).status is None or job.status == "stopped":
             raise _build_stopped_error(job)
-        interval_s = job.interval_s if request.interval_s is None else request.interval_s
+        interval_s = job.interval_s if request.interval_s is UNSET else request.interval_s
         schedule = replace(job.schedule, interval_s=interval_s, weight=request.weight or job.weight)
         await self.term.commit_change(JobScheduled(job_id, job.status, schedule))
         return await self._admission.check_schedule(job_id)
@@ -207,9 +208,9 @@ class JobControl:
     async def _pause_failing_job(self, job_id: str) -> None:
         async with self.term.quiesce_job(job_id):
             if job_id in self.term.failing_job_ids:
-                model = await self._wait_for_model(job_id)
+                failure = self.term.find_failure(job_id)
                 await self._set_status(job_id, "paused")
-                logger.error("paused: %s", model.progress.plugin_failures.format_problem(model.job))
+                logger.error("paused: %s", failure, extra={"job_id": job_id})
 
     async def _set_status(self, job_id: str, status: JobStatus) -> None:
         """The model is stored only if it changes, and at a stop, after which no aggregate is needed to rebuild it."""
@@ -264,7 +265,7 @@ class JobControl:
         await self.term.commit_change(JobChanged(status, model.digest, False, model.job_id, summary), model)
 
     async def _wait_for_model(self, job_id: str) -> GlobalModel:
-        if not isinstance(model := await self.term.wait_for_model(job_id), GlobalModel):
+        if not isinstance(model := await self.term.load_whole_model(job_id), GlobalModel):
             raise requests.NoJobError
         return model
 
@@ -277,6 +278,7 @@ async def _retry_change(change_job: Callable[[str], Awaitable[None]], job_id: st
     """After a failure, delay the next attempt."""
     try:
         await change_job(job_id)
-    except (OSError, PadsumError) as error:
-        logger.warning("cannot change job_id=%s yet: %s", job_id, error)
+    except Exception as error:
+        is_expected = isinstance(error, OSError | PadsumError)
+        logger.warning("cannot change job_id=%s yet: %s", job_id, error, exc_info=not is_expected)
         await asyncio.sleep(RETRY_INTERVAL_S)

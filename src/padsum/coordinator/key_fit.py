@@ -1,5 +1,6 @@
 """Decides whether a job fits the key links, alone and beside the running jobs."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,7 +20,7 @@ from padsum.scheduling.settings import RoundSettings
 
 @dataclass(frozen=True)
 class KeyCapacity:
-    """The links' usual capacity, and the running jobs' demands. It shares no mutable state with the leader."""
+    """The links' usual capacity, which shares no mutable state with the leader."""
 
     policy: Policy
     settings: RoundSettings
@@ -27,10 +28,9 @@ class KeyCapacity:
     rates: Floats
     groups: tuple[CapacityGroup, ...]
     lifetime_s: float
-    demands: list[JobDemand]
 
-    def check_job(self, job: JobSpec, interval_s: float) -> str | None:
-        """Raise ConfigError if no round of `job` can ever fit. Return a warning if paced jobs would be late."""
+    def check_job(self, job: JobSpec, interval_s: float) -> JobDemand | None:
+        """Return the job's demand, if that is known. Raise ConfigError if no round of it can ever fit."""
         if len({*self.hospital_ids} & {*(job.cohort_ids or self.hospital_ids)}) < self.policy.min_participants:
             return None  # The hospitals keep its rounds from opening, and the key does not.
         if job.kind != "training":
@@ -44,10 +44,13 @@ class KeyCapacity:
                 f"the key links can never hold a round of {get_block_length(job):,} values, because their key expires "
                 f"after lifetime_s={self.lifetime_s:g}; {self._suggest_setting(job, interval_s)}"
             )
-        if (demand := self._estimate_demand(job, interval_s, is_first_round=False)) is None:
-            return None
+        return self._estimate_demand(job, interval_s, is_first_round=False)
+
+    def check_load(self, demand: JobDemand, other_demands: Iterable[JobDemand]) -> str | None:
+        """Return a warning if paced jobs would be late."""
+        interval_s = demand.interval_s
         network = build_empty_network(self.hospital_ids, self.rates, self.groups, self.lifetime_s)
-        load = compute_paced_load(network, [*self.demands, demand])
+        load = compute_paced_load(network, [*other_demands, demand])
         if load.utilization <= 1:
             return None
         problem = f"the paced jobs need {load.utilization:.0%} of the key of {load.description}"
@@ -73,21 +76,13 @@ class KeyCapacity:
         return "no job.coordinate_fraction would fit either, so it needs a smaller model or faster links"
 
 
-def capture_key_capacity(
-    leader: Leader, policy: Policy, settings: RoundSettings, excluded_job_id: str | None = None
-) -> KeyCapacity | None:
-    """Return None before any link has reported a rate. `excluded_job_id` is a running job that is being changed."""
+def capture_key_capacity(leader: Leader, policy: Policy, settings: RoundSettings) -> KeyCapacity | None:
+    """Return None before any link has reported a rate."""
     hospital_ids, hub_ids = sorted(leader.sessions.member_ids), leader.sessions.roster.hub_ids
     hub_count = len(hospital_ids) if hub_ids is None else int(np.isin(hospital_ids, hub_ids).sum())
     if (rates := leader.stock.get_peak_rates(hospital_ids, hub_count)) is None:
         return None
-    schedulers = [job.scheduler for job_id, job in leader.jobs.items() if job_id != excluded_job_id]
-    demands = [
-        JobDemand(scheduler.key_demand, scheduler.period_s, scheduler.settings.interval_s)
-        for scheduler in schedulers
-        if scheduler.key_demand is not None
-    ]
     lifetimes_s = leader.sessions.get_key_lifetimes().by_hospital_s
     lifetime_s = max(lifetimes_s[np.isfinite(lifetimes_s)].tolist(), default=np.inf)
     groups = leader.stock.groups.list_groups(hospital_ids)
-    return KeyCapacity(policy, settings, hospital_ids, rates, groups, lifetime_s, demands)
+    return KeyCapacity(policy, settings, hospital_ids, rates, groups, lifetime_s)

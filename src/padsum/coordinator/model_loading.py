@@ -1,4 +1,4 @@
-"""Keeps the model of every job in memory. Each job has its own task, so a large or lost model delays no other."""
+"""Keeps every started job's model in memory. Each job has its own task, so a large or lost model delays no other."""
 
 import asyncio
 import logging
@@ -8,6 +8,7 @@ from padsum.coordinator.models import ModelStore
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
+from padsum.learning.model_header import ModelHeader
 from padsum.protocol.log import JobState, RoundClosed
 from padsum.replication.errors import BlobUnavailableError, ReplicationError
 
@@ -32,9 +33,10 @@ class ModelLoading:
             while True:
                 await self._replica.wait_for_entry(index)
                 state = self._replica.state
-                self._models.retain_jobs(state.jobs.keys())
+                started_jobs = {job_id: job for job_id, job in state.jobs.items() if job.status != "queued"}
+                self._models.retain_jobs(started_jobs.keys())
                 updates = {job_id: task for job_id, task in updates.items() if not task.done()}
-                for job_id in state.jobs:
+                for job_id in started_jobs:
                     if job_id not in updates and not self._models.is_current(state, job_id):
                         updates[job_id] = tasks.create_task(self._retry_load(job_id, self._update_model))
                 index = state.index + 1
@@ -50,15 +52,21 @@ class ModelLoading:
             # The leader extends the history itself.
             self._models.remove_job(job_id)
 
+        async def serve_queued_job(job_id: str) -> None:
+            """The leader keeps only its settings, so one whole model at a time is in memory."""
+            async with queue_lock:
+                await serve_job(job_id)
+
         self._clear_errors()
+        queue_lock = asyncio.Lock()
         async with asyncio.TaskGroup() as tasks:
-            for job_id in term.leader.state.jobs:
-                tasks.create_task(self._retry_load(job_id, serve_job))
+            for job_id, job in term.leader.state.jobs.items():
+                tasks.create_task(self._retry_load(job_id, serve_queued_job if job.status == "queued" else serve_job))
 
     def keep_models(self, term: LeaderTerm) -> None:
         """Take back the models of a leader whose term has ended."""
         for job_id, job in term.leader.jobs.items():
-            if job.history is not None:
+            if job.history is not None and not isinstance(job.model, ModelHeader):
                 self._models.put_history(job_id, job.history, term.leader.state.jobs[job_id].version.entry_index)
 
     async def _update_model(self, job_id: str) -> None:

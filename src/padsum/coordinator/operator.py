@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from cryptography import x509
 from msgspec.structs import replace
@@ -189,7 +189,7 @@ class OperatorService:
                 return await run_unless_stalled(reply, self._replica.find_read_stall)
             return await reply
 
-        await serve_requests(connection, OperatorRequest, handle_authorized)
+        await serve_requests(connection, OperatorRequest, lambda request: report_defects(handle_authorized(request)))
 
     async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
         with contextlib.suppress(ReplicationError):
@@ -286,7 +286,7 @@ class OperatorService:
             case requests.GetBudgetReports():
                 return term.leader.sessions.budgets
             case requests.GetModel(None, number) if served := await _find_served_model(term, number):
-                job, model = served
+                job, model = served[0], await term.load_whole_model(served[1].job_id) or served[1]
                 round_id = job.version.round_id if number is None else job.saved_round_id
                 return requests.StoredModel(round_id, await asyncio.to_thread(model.serialize))
             case requests.GetProgress(number) if served := await _find_served_model(term, number):
@@ -329,6 +329,17 @@ class OperatorService:
                 if not job.is_ended and job.cohort_ids is None and (model := term.get_model(job_id)) is not None:
                     choose_round_field(model.task, len(roster.hospitals))
             await term.commit_change(RosterChanged(signed_roster))
+
+
+async def report_defects(reply: Awaitable[object]) -> object:
+    """An unexpected exception fails only its request. LeaderTerm itself stops if one has left it inconsistent."""
+    try:
+        return await reply
+    except PadsumError:
+        raise
+    except Exception as error:
+        logger.exception("an operator's request has failed")
+        raise PadsumError(f"the coordinator failed with {type(error).__name__}: {error}; see its log") from error
 
 
 async def _find_served_model(term: LeaderTerm, job_number: int | None) -> tuple[JobState, GlobalModel] | None:

@@ -128,10 +128,10 @@ class SetJobStatus(BaseRequest, frozen=True):
 
 
 class ScheduleJob(BaseRequest, frozen=True):
-    """None keeps a value."""
+    """A value that is omitted stays. `interval_s=None` returns to `rounds.interval_s`."""
 
     job_id: str
-    interval_s: IntervalSeconds | None = None
+    interval_s: IntervalSeconds | msgspec.UnsetType | None = msgspec.UNSET
     weight: Weight | None = None
 
 

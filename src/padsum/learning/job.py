@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter
-from typing import Annotated, Final, Literal, get_args
+from typing import Annotated, Any, Final, Literal, get_args
 
 import msgspec
 
@@ -164,11 +164,11 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     include_train: bool = False
     min_cases: int | None = None  # The patients of a label that a count job calls enough for one hospital.
     # The log holds these two. `remove_schedule` unsets them in every signed statement and model.
-    interval_s: float | msgspec.UnsetType = msgspec.UNSET
+    interval_s: float | Literal["default"] | msgspec.UnsetType = msgspec.UNSET
     weight: float | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
-        if self.interval_s is not msgspec.UNSET:
+        if isinstance(self.interval_s, int | float):
             check_range("job.interval_s", self.interval_s, 0, MAX_INTERVAL_S)
         if self.weight is not msgspec.UNSET:
             check_range("job.weight", self.weight, 1 / MAX_WEIGHT, MAX_WEIGHT)
@@ -391,10 +391,12 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
     )
 
 
-def get_schedule_keys(job: JobSpec) -> dict[str, float]:
+def get_schedule_keys(job: JobSpec) -> dict[str, Any]:
     """Return those fields of a JobSchedule that `job` sets."""
     values = {"interval_s": job.interval_s, "weight": job.weight}
-    return {key: float(value) for key, value in values.items() if value is not msgspec.UNSET}
+    return {
+        key: None if value == "default" else float(value) for key, value in values.items() if value is not msgspec.UNSET
+    }
 
 
 def remove_schedule(job: JobSpec) -> JobSpec:

@@ -90,7 +90,8 @@ def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warni
             f"With epsilon={job.privacy.epsilon:g} and {cohort_size} hospitals, the noise can hide that the "
             "plug-in fails everywhere. Have a site check its own `padsum status` after the first round."
         )
-    return set_default_duration(job, get_schedule_keys(job).get("interval_s", status.round_interval_s))
+    interval_s = get_schedule_keys(job).get("interval_s")
+    return set_default_duration(job, status.round_interval_s if interval_s is None else interval_s)
 
 
 async def update_job(

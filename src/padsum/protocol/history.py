@@ -2,17 +2,33 @@
 
 from collections import deque
 
+from padsum.errors import PadsumError
+from padsum.masking.task import IntegerVector
 from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import ModelSnapshot, Publish
-from padsum.protocol.model import Model
+from padsum.protocol.model import Model, RoundSummary
 from padsum.protocol.signing import compute_digest
 
 MAX_STEP_COUNT = 32
 # The steps may take this much memory, or as much as the parameters if that is more.
 MAX_STEP_BYTES = 32 * 2**20
 PARAMETER_BYTES = 4
+
+
+class ModelUpdateError(PadsumError):
+    """A job's own arithmetic has failed. That leaves its model as it was, and affects no other job."""
+
+
+def advance_model(model: Model, total: IntegerVector, summary: RoundSummary) -> Model:
+    """Return the next version. Raise ModelUpdateError for any failure, such as a lack of memory."""
+    try:
+        return model.apply_aggregate(total, summary)
+    except Exception as error:
+        raise ModelUpdateError(
+            f"the sum of round_id={summary.round_id} cannot be applied to the model: {type(error).__name__}: {error}"
+        ) from error
 
 
 def apply_step(model: Model, step: Publish) -> Model:
@@ -25,7 +41,7 @@ def apply_step(model: Model, step: Publish) -> Model:
     total = verify_aggregate(step.aggregate, body.round_id, body.participant_ids)
     if total.size != model.task.length or not body.participant_ids:
         raise ProtocolError(f"the aggregate of round_id={body.round_id} does not fit the current model")
-    successor = model.apply_aggregate(total, body.summary)
+    successor = advance_model(model, total, body.summary)
     if successor.digest != body.model_digest:
         raise ProtocolError(f"the model of round_id={body.round_id} does not follow from the current model")
     return successor

@@ -112,6 +112,8 @@ def _describe_wait(status: FederationStatus, leader: Leader, now: float) -> tupl
         return "job", "no job has been started; run `padsum job start`"
     if status.job_state == "queued":
         return "job", "the job is queued until another ends; rounds.max_active_jobs sets the limit"
+    if status.job_state == "paused" and (problem := leader.get_job(status.job_id).model_problem):
+        return "job", f"the job is paused, because {problem}; `padsum job resume` tries again"
     if status.job_state != "running":
         return "job", "the job has finished" if status.is_job_finished else f"the job is {status.job_state}"
     if (job := leader.jobs.get(status.job_id)) is None:

@@ -75,6 +75,9 @@ class JobCoordinator:
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
+        # Why a sum could not be applied, until the job is resumed.
+        self.model_problem = ""
+        self._status = state.get_job(job_id).status
         self.lateness = LatenessMonitor(self.scheduler.grid)
         # The base-2 logarithm of the last plan's prime.
         self.field_bits: float | None = None
@@ -181,9 +184,13 @@ class JobCoordinator:
     def handle_change(self, state: LogState, model: Model | None, now: float) -> list[Effect]:
         """Adopt the job's part of `state`, and its new `model`, if any. Call this at the start too."""
         job = state.get_job(self.job_id)
-        if model is not None and model.digest != self.model.digest:
+        # The daemon may keep only the settings of a queued job's model.
+        if model is not None and (model.digest != self.model.digest or self._status == "queued"):
             self.history = ModelHistory(model)
             self.timing.reset_measurements()
+        if job.status == "running" != self._status:
+            self.model_problem = ""
+        self._status = job.status
         if self._schedule != self._get_schedule(job):
             self._set_schedule(job, now)
         self.wait = None
@@ -264,6 +271,7 @@ class JobCoordinator:
     def handle_decoded_sum(self, round_id: int, state: LogState) -> Effect:
         round_ = self.rounds[round_id]
         commit = round_.build_final_commit(self.planner.widths)
+        self.model_problem = round_.model_problem or self.model_problem
         if round_.open_phase and isinstance(commit.body, RoundSaved) and (size_bytes := self._lost_key.pop_bytes()):
             commit = Commit(msgspec.structs.replace(commit.body, lost_key_bytes=size_bytes), commit.blobs)
         return self._complete_commit(commit, state)

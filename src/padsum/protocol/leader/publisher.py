@@ -62,6 +62,8 @@ class JobPublisher:
         is_late = job.is_ended and job.included_round_ids.keys().isdisjoint(session.site_ids)
         if hospital_id not in subscriptions.cohort_ids or is_late:
             return [Send([hospital_id], JobRemoved(self._job_id))]
+        if job.status == "queued":
+            return [Send([hospital_id], JobRemoved(self._job_id)), *self.offer_job([hospital_id])]
         subscription = subscriptions.add_subscription(hospital_id, request)
         return self._build_catch_up(hospital_id, subscription, job, history, request.ready_task_id)
 
