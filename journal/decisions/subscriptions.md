@@ -34,5 +34,4 @@ A hospital that has restarted, or has missed the start or end of a job, still ge
 
 ## Open
 
-- A hospital's arithmetic runs on its event loop, so a large job delays the others. A thread needs a queue of inputs per job, and a round that ends meanwhile must keep its pads until the thread returns, and send nothing.
 - Members fetch the last models of recently ended jobs once after each restart.

@@ -238,6 +238,9 @@ class Script:
             if isinstance(item.body, log.RoundClosed):
                 self.masked_sums[item.body.round_id] = item.blobs[0]
             self.leader.handle_commit(item, self._append_entry(item.body), self.now)
+        elif isinstance(item, effects.Calculate):
+            self.hospitals[hospital_id].handle_calculation(item, item.compute())
+            self._poll_hospital(hospital_id)
         elif isinstance(item, messages.Hello):
             self.leader.handle_hello(hospital_id, item, self.now)
         elif isinstance(item, messages.SessionMessage):
@@ -264,6 +267,8 @@ class Script:
                     self._execute_effects(hospital_id, dependents)
                 case effects.Compute(model):
                     hospital.handle_contribution(effect, self._encoder.compute(model))
+                case effects.Calculate():
+                    self._in_transit.append((hospital_id, effect))
                 case effects.ReportStock(peer_ids=peer_ids):
                     hospital.handle_stock(effect, self.read_stock(hospital_id, peer_ids))
                 case effects.DrawPads(peer_ids=peer_ids, size_bytes=size_bytes):

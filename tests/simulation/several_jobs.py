@@ -1,11 +1,13 @@
 """Tiny jobs with their own cohorts and schedules, which an operator starts, pauses and stops under all faults."""
 
 import contextlib
+from unittest import mock
 
 import msgspec
 
 from padsum.coordinator.models import summarize_job
 from padsum.errors import PadsumError
+from padsum.masking import task
 from padsum.protocol.log import JobChanged, JobSchedule, JobScheduled
 from tests.protocol.jobs import JobModel
 from tests.simulation.checker import Cohort
@@ -30,6 +32,12 @@ class SeveralJobsSimulation(Simulation):
         self.key_rates.update({link: 2 * rate for link, rate in self.key_rates.items()})
         self._is_operator_active = True
         self._starting_terms = set()
+        # With 0, all arithmetic takes as long as a training call, in which any fault can occur.
+        self._min_threaded_value_count = self.generator.choice((0, task.MIN_THREADED_VALUE_COUNT))
+
+    def run(self, run_faults=None):
+        with mock.patch.object(task, "MIN_THREADED_VALUE_COUNT", self._min_threaded_value_count):
+            return super().run(run_faults)
 
     def load_model(self, data):
         return msgspec.msgpack.decode(data, type=JobModel)

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import logging
 import os
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -39,18 +40,20 @@ class AuditLog:
         self._descriptor: int | None = None
         self._file_bytes = 0
         self.lost_count = 0
+        self._lock = threading.Lock()
 
     def record(self, event: Event) -> None:
-        """Append `event`. A full disk costs the event, and never the daemon."""
-        try:
-            if self.lost_count:
-                self._append_event(EventsLost(self.lost_count))
-                self.lost_count = 0
-            self._append_event(event)
-        except OSError as error:
-            if not self.lost_count:
-                logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
-            self.lost_count += 1
+        """Append `event`, from any thread. A full disk costs the event, and never the daemon."""
+        with self._lock:
+            try:
+                if self.lost_count:
+                    self._append_event(EventsLost(self.lost_count))
+                    self.lost_count = 0
+                self._append_event(event)
+            except OSError as error:
+                if not self.lost_count:
+                    logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
+                self.lost_count += 1
 
     def record_update(self, round_id: int, vector: Any) -> None:
         """Discard `vector`: an audit log holds no updates."""

@@ -1,21 +1,16 @@
 """Runs one job's computations on the hospital's training workers."""
 
 import asyncio
-import contextlib
-import errno
-import logging
-import os
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.status import WORKER_WAIT_TEXT
+from padsum.hospital.threads import call_in_thread
 from padsum.hospital.training import TrainingExecutor, WorkerLease
 from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.model import GlobalModel
-
-logger = logging.getLogger(__name__)
 
 
 class JobRunner:
@@ -60,28 +55,11 @@ class JobRunner:
             self._executor.release_worker(self._lease)
 
     async def _compute_in_thread(self, model: GlobalModel) -> Contribution | PadsumError:
-        loop, results = asyncio.get_running_loop(), asyncio.Queue[Contribution | PadsumError]()
-
-        def deliver_result() -> None:
-            result = self._compute_result(model)
-            with contextlib.suppress(RuntimeError):  # The event loop has closed.
-                loop.call_soon_threadsafe(results.put_nowait, result)
-
-        self._environment.start_thread(deliver_result)
-        return await results.get()
-
-    def _compute_result(self, model: GlobalModel) -> Contribution | PadsumError:
-        try:
+        def compute() -> Contribution:
             self._check_storage()
             return self.contributor.compute(model)
-        except PadsumError as error:
-            return error
-        except OSError as error:
-            logger.error("a file operation for the update of job_id=%s failed: %s", model.job_id, error)
-            return PadsumError(f"a file operation failed: {os.strerror(error.errno or errno.EIO)}")
-        except Exception as error:
-            logger.exception("training failed for job_id=%s", model.job_id)
-            return PadsumError(f"training raised {type(error).__name__}; see this hospital's log")
+
+        return await call_in_thread(self._environment.start_thread, compute, "training", model.job_id)
 
 
 async def _sleep_until(deadline: float) -> None:

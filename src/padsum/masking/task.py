@@ -7,6 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 IntegerVector = NDArray[np.integer[Any]]
+# The arithmetic of a longer vector would delay an event loop's heartbeats and other jobs. That of a shorter one stays
+# on the loop, because a handoff to a thread costs CPU time.
+MIN_THREADED_VALUE_COUNT = 500_000
 
 
 class Width(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """What a hospital's state machine asks its daemon to do, in order."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -122,6 +123,14 @@ class Compute:
 
 
 @dataclass(frozen=True)
+class Calculate:
+    """Call `compute` off the protocol's thread. Answer with `handle_calculation`, for which the job waits."""
+
+    job_id: str
+    compute: Callable[[], object]
+
+
+@dataclass(frozen=True)
 class ObserveOffer:
     """The latest description of a job to which the hospital has no subscription."""
 
@@ -159,6 +168,7 @@ Effect = (
     | VoidPads
     | ReportStock
     | Compute
+    | Calculate
     | ObserveOffer
     | ObserveModel
     | RemoveJob

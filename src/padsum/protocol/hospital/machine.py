@@ -5,6 +5,7 @@ returned effects in order.
 
 It owns what all jobs share: the session, the roster, the replay window, the rounds and the stock reports. Each
 offered job has a JobParticipant, which is polled only after an input of its own or at its own deadline.
+A job's large arithmetic suspends that job alone; see `inputs`.
 """
 
 import itertools
@@ -12,6 +13,7 @@ import math
 import statistics
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 from msgspec import structs
 
@@ -26,6 +28,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.checks import check_contributor_plan, check_holder_plan
 from padsum.protocol.hospital.effects import (
+    Calculate,
     Compute,
     DrawPads,
     DurableState,
@@ -41,6 +44,7 @@ from padsum.protocol.hospital.effects import (
     VoidPads,
 )
 from padsum.protocol.hospital.host import JobHost
+from padsum.protocol.hospital.inputs import JobInputs, Steps, calculate
 from padsum.protocol.hospital.participant import JobParticipant
 from padsum.protocol.hospital.replay_window import ReplayWindow
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
@@ -133,6 +137,7 @@ class Hospital:
         self._effects: list[Effect] = []
         self._replay_window = ReplayWindow()
         self._rounds = RoundTable()
+        self._inputs = JobInputs()
         self._stock = StockReporter()
         self._job_deadlines = DeadlineQueue[str]()
         self._subscription_numbers = itertools.count(1)
@@ -153,14 +158,14 @@ class Hospital:
         if isinstance(message, Beacon):
             self._handle_beacon(coordinator_id, message)
         elif coordinator_id == session.leader_id and (session.is_accepted or isinstance(message, SessionAccepted)):
-            self._expire_rounds()
-            job_id = self._find_job_id(message)
+            job_id, self._heard_at = self._find_job_id(message), self._backlog.get_arrival_time(self._clock())
             try:
-                self._handle_leader_message(job_id, message)
-                self._heard_at = self._backlog.get_arrival_time(self._clock())
-            except PadsumError as error:
+                self._inputs.check_capacity(job_id, message, self.is_subscribed(job_id))
+            except ProtocolError as error:
                 self._handle_invalid_message(coordinator_id, job_id, message, error)
-            self._wake_jobs([job_id])
+            else:
+                steps = self._read_message(coordinator_id, session.session_number, job_id, message)
+                self._effects += self._inputs.add_input(job_id, steps, message)
 
     def build_witness(self) -> Witness:
         state = self._durable.state
@@ -194,27 +199,13 @@ class Hospital:
     def handle_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> None:
         if pads:
             self._effects.append(record_pad_receipt(request, pads))
-        self._expire_rounds()
-        round_ = self._rounds.get_round(request.round_id)
-        if round_ is None:
-            self._effects += destroy_pads(request.round_id, list(pads.values()))
-            if isinstance(request, DrawPads):
-                self._effects.append(VoidPads(request.round_id, {}))
-            return
-        try:
-            if isinstance(request, DrawPads):
-                self._wake_jobs([round_.job_id])
-                self._add_round_effects(round_, self._upload_update(round_, pads))
-            else:
-                self._add_round_effects(round_, round_.content.handle_fetched_pads(request, pads))
-                self._add_round_effects(round_, round_.content.compute_response())
-        except PadsumError as error:
-            decline = Decline(request.round_id, truncate_text(error), is_holding=False)
-            if isinstance(request, DrawPads):
-                self._effects += destroy_pads(request.round_id, list(pads.values()))
-                failed_peer_ids = tuple(peer_id for peer_id in request.peer_ids if peer_id not in pads)
-                decline = Decline(request.round_id, decline.reason, True, failed_peer_ids)
-            self._add_round_effects(round_, [Send(decline)])
+        job_id = self._find_round_job_id(request.round_id)
+        self._effects += self._inputs.add_input(job_id, self._use_pads(request, pads))
+
+    def handle_calculation(self, request: Calculate, result: object) -> None:
+        """`result` is that of `request.compute`, or the PadsumError that it has raised."""
+        self._effects += self._inputs.handle_result(request.job_id, result)
+        self._wake_jobs([request.job_id])
 
     def handle_contribution(self, request: Compute, result: object) -> None:
         """`result` is the contribution, or the PadsumError that prevented it. That of a removed job is dropped."""
@@ -246,6 +237,8 @@ class Hospital:
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
 
     def _poll_job(self, job: JobParticipant, now: float) -> None:
+        if self._inputs.is_suspended(job.job_id):
+            return
         self._date_model(job)
         if computation := job.start_training(self.session.leader_id is not None, now):
             # Training needs no fsync, so it starts ahead of one.
@@ -257,7 +250,8 @@ class Hospital:
         self._job_deadlines.set_deadline(job.job_id, job.get_deadline(now))
 
     def _date_model(self, job: JobParticipant) -> None:
-        if job.subscription.is_accepted:
+        """A suspended job may have unread versions."""
+        if job.subscription.is_accepted and not self._inputs.is_suspended(job.job_id):
             job.updates.model_current_at = self._heard_at
 
     def _wake_jobs(self, job_ids: Iterable[str]) -> None:
@@ -322,10 +316,29 @@ class Hospital:
     def _find_job_id(self, message: CoordinatorMessage) -> str:
         """Return an empty string for a message of the session, or of an unknown round."""
         if isinstance(message, Resend | LeaderRoundMessage):
-            return round_.job_id if (round_ := self._rounds.get_round(message.round_id)) else ""
+            return self._find_round_job_id(message.round_id)
+        if isinstance(message, LogHead) and isinstance(body := message.entry.body, RoundSaved):
+            return body.job_id
         if isinstance(message, Open):
             return message.plan.job_id
         return message.job_id if isinstance(message, LeaderJobMessage) else ""
+
+    def _find_round_job_id(self, round_id: int) -> str:
+        round_ = self._rounds.get_round(round_id)
+        return round_.job_id if round_ else self._inputs.planned_job_ids.get(round_id, "")
+
+    def _read_message(
+        self, coordinator_id: int, session_number: int, job_id: str, message: CoordinatorMessage
+    ) -> Steps[None]:
+        """A message that is still unread at the end of its session is lost, like one on the connection."""
+        if (coordinator_id, session_number) != (self.session.leader_id, self.session.session_number):
+            return
+        self._expire_rounds()
+        try:
+            yield from self._handle_leader_message(job_id, message)
+        except PadsumError as error:
+            self._handle_invalid_message(coordinator_id, job_id, message, error)
+        self._wake_jobs([job_id])
 
     def _handle_invalid_message(
         self, coordinator_id: int, job_id: str, message: CoordinatorMessage, error: PadsumError
@@ -341,18 +354,18 @@ class Hospital:
             self.session.end_session()
             self._end_subscriptions()
 
-    def _handle_leader_message(self, job_id: str, message: CoordinatorMessage) -> None:
+    def _handle_leader_message(self, job_id: str, message: CoordinatorMessage) -> Steps[None]:
         job = self.jobs.get(job_id)
         match message:
             case Manifests() | Close() | Unmask():
-                self._handle_round_message(message)
+                yield from self._handle_round_message(message)
             case Open():
-                self._handle_plan(message)
+                yield from self._handle_plan(message)
             case Resend(round_id, needs_upload) if round_ := self._rounds.get_round(round_id):
                 sends = (item for item in round_.sent_messages if needs_upload or not isinstance(item.message, Upload))
                 self._add_effects(job_id, sends)
             case Publish():
-                self._handle_publish(job, message)
+                yield from self._handle_publish(job, message)
             case LogHead(entry):
                 # A head may be older than a subscription that has started since its round.
                 if isinstance(body := entry.body, RoundSaved) and not self.is_subscribed(body.job_id):
@@ -382,7 +395,8 @@ class Hospital:
                 job.subscription.catch_up.add_message(message)
             case JobAccepted() if job and job.subscription.number == message.subscription_number:
                 has_ended = self._job_costs.get(job_id, SiteCosts()).state != "open"
-                self._effects += job.handle_acceptance(message, has_ended)
+                effects = yield from job.handle_acceptance(message, has_ended)
+                self._effects += effects
             case JobRemoved() if job:
                 self._remove_job(job_id)
 
@@ -421,19 +435,20 @@ class Hospital:
 
     def _remove_job(self, job_id: str) -> None:
         self._effects += self._rounds.remove_rounds(self._rounds.get_round_ids(job_id))
-        del self.jobs[job_id]
+        self.jobs.pop(job_id).subscription.end()
         self._audited_job_ids.discard(job_id)
         self._job_deadlines.set_deadline(job_id, math.inf)
         self._effects.append(RemoveJob(job_id))
 
-    def _handle_publish(self, job: JobParticipant | None, step: Publish) -> None:
+    def _handle_publish(self, job: JobParticipant | None, step: Publish) -> Steps[None]:
         body = step.entry.body
         if not isinstance(body, RoundSaved):
             raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
         if job is not None and job.subscription.is_accepted:
             self._stock.record_draws([body.round_id])
             self._check_saved_list(body)
-            self._effects += job.handle_publish(step, body, self._identity.hospital_id in body.participant_ids)
+            effects = yield from job.handle_publish(step, body, self._identity.hospital_id in body.participant_ids)
+            self._effects += effects
             return
         # It is a step of a catch-up, or was sent before the leader knew that the subscription had ended.
         self._end_round(body.job_id, body.round_id)
@@ -452,7 +467,7 @@ class Hospital:
         else:
             self._effects += self._rounds.end_rounds(job_id, round_id)
 
-    def _handle_plan(self, message: Open) -> None:
+    def _handle_plan(self, message: Open) -> Steps[None]:
         identity, plan, assignment = self._identity, message.plan, message.assignment
         job = self.jobs[plan.job_id] if self.is_subscribed(plan.job_id) else None
         if job is not None:
@@ -494,30 +509,68 @@ class Hospital:
         self._effects.append(RecordEvent(event))
         if is_contributor:
             try:
-                self._effects.append(self._claim_update(job, active, assignment.skipped_ids))
+                yield from self._claim_update(job, active, assignment.skipped_ids)
             except PadsumError as error:
                 self._add_round_effects(active, [Send(Decline(plan.round_id, truncate_text(error), is_holding=True))])
 
-    def _claim_update(self, job: JobParticipant | None, round_: ActiveRound, skipped_ids: tuple[int, ...]) -> DrawPads:
+    def _claim_update(
+        self, job: JobParticipant | None, round_: ActiveRound, skipped_ids: tuple[int, ...]
+    ) -> Steps[None]:
         plan = round_.content.plan
         if job is None:
             raise ProtocolError(f"this hospital has no subscription to job_id={plan.job_id}")
-        update, vector = job.take_update(plan, self._clock())
+        update, vector = yield from job.take_update(plan, self._clock())
         round_.masking_event = UpdateMasked(plan.round_id, update.update_id, update.base_round_id, skipped_ids)
-        return round_.content.request_pads(vector, skipped_ids)
+        if self._rounds.get_round(plan.round_id) is round_:
+            self._effects.append(round_.content.request_pads(vector, skipped_ids))
 
-    def _upload_update(self, round_: ActiveRound, pads: Mapping[int, Pad]) -> list[Effect]:
+    def _use_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Steps[None]:
+        self._expire_rounds()
+        round_ = self._rounds.get_round(request.round_id)
+        if round_ is None:
+            self._effects += destroy_pads(request.round_id, list(pads.values()))
+            if isinstance(request, DrawPads):
+                self._effects.append(VoidPads(request.round_id, {}))
+            return
+        try:
+            if isinstance(request, DrawPads):
+                self._wake_jobs([round_.job_id])
+                yield from self._upload_update(round_, pads)
+            elif (yield from self._calculate_round(round_, partial(round_.content.handle_fetched_pads, request, pads))):
+                yield from self._calculate_round(round_, round_.content.compute_response)
+        except PadsumError as error:
+            decline = Decline(request.round_id, truncate_text(error), is_holding=False)
+            if isinstance(request, DrawPads):
+                self._effects += destroy_pads(request.round_id, list(pads.values()))
+                failed_peer_ids = tuple(peer_id for peer_id in request.peer_ids if peer_id not in pads)
+                decline = Decline(request.round_id, decline.reason, True, failed_peer_ids)
+            self._add_round_effects(round_, [Send(decline)])
+
+    def _upload_update(self, round_: ActiveRound, pads: Mapping[int, Pad]) -> Steps[None]:
         if abstention := self._host.get_abstention(round_.model):
             raise ProtocolError(f"this hospital sends no update: {abstention}")
-        assert round_.masking_event is not None and round_.model is not None
-        return [RecordEvent(round_.masking_event), *round_.content.mask_update(pads, round_.model)]
+        event, model = round_.masking_event, round_.model
+        assert event is not None and model is not None
+        yield from self._calculate_round(round_, lambda: [RecordEvent(event), *round_.content.mask_update(pads, model)])
+
+    def _calculate_round(self, round_: ActiveRound, compute: Callable[[], list[Effect]]) -> Steps[bool]:
+        """Return whether the round is still active. If it has ended meanwhile, nothing is sent."""
+        round_.is_calculating = True
+        try:
+            effects = yield from calculate(round_.content.plan.task.length, compute)
+        finally:
+            round_.is_calculating = False
+            if not (is_active := self._rounds.get_round(round_.content.round_id) is round_):
+                self._effects += round_.content.end()
+        self._add_round_effects(round_, [item for item in effects if is_active or not isinstance(item, Send)])
+        return is_active
 
     def _add_round_effects(self, round_: ActiveRound, effects: list[Effect]) -> None:
         sends = (effect for effect in effects if isinstance(effect, Send))
         round_.sent_messages += [send for send in sends if isinstance(send.message, Upload | Acknowledge)]
         self._add_effects(round_.job_id, effects)
 
-    def _handle_round_message(self, message: LeaderRoundMessage) -> None:
+    def _handle_round_message(self, message: LeaderRoundMessage) -> Steps[None]:
         round_ = self._rounds.get_round(message.round_id)
         if round_ is None:
             raise ProtocolError(f"round_id={message.round_id} is not active at this hospital")
@@ -530,7 +583,7 @@ class Hospital:
                 self._stock.record_draws([message.round_id])
                 round_.sent_messages.clear()
             case Unmask():
-                self._add_round_effects(round_, round_.content.handle_unmask(message))
+                yield from self._calculate_round(round_, partial(round_.content.handle_unmask, message))
 
     def _expire_rounds(self) -> None:
         for round_ in self._rounds.pop_timeouts(self._clock()):

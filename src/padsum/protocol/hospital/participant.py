@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Sequence
+from functools import partial
 from operator import attrgetter
 
 import msgspec
@@ -13,6 +14,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.effects import Compute, Effect, ObserveModel, ObserveOffer, Send
 from padsum.protocol.hospital.host import JobHost
+from padsum.protocol.hospital.inputs import Steps, calculate
 from padsum.protocol.hospital.round_table import RoundTable
 from padsum.protocol.hospital.subscription import JobSubscription
 from padsum.protocol.hospital.updates import PendingUpdate
@@ -111,10 +113,13 @@ class JobParticipant:
         self.offer, self._is_running = offer, False
         return [ObserveOffer(offer)]
 
-    def handle_acceptance(self, acceptance: JobAccepted, has_job_ended: bool) -> list[Effect]:
+    def handle_acceptance(self, acceptance: JobAccepted, has_job_ended: bool) -> Steps[list[Effect]]:
         catch_up, previous_model = self.subscription.catch_up, self.model
         self.versions.check_version(acceptance.version)
-        model = catch_up.build_model(acceptance, previous_model, self._host.load_model)
+        build_model = partial(catch_up.build_model, acceptance, previous_model, self._host.load_model)
+        model = yield from calculate(catch_up.count_values(previous_model), build_model)
+        if self.subscription.number != acceptance.subscription_number:
+            return []
         effects = self.versions.handle_acceptance(acceptance, model)
         self.subscription.handle_acceptance()
         self.offer, self.acceptance = None, acceptance
@@ -125,8 +130,13 @@ class JobParticipant:
         self.updates.handle_model(model, is_descendant)
         return [*effects, ObserveModel(model, acceptance)]
 
-    def handle_publish(self, step: Publish, body: RoundSaved, is_included: bool) -> list[Effect]:
-        effects = self.versions.handle_publish(step, body)
+    def handle_publish(self, step: Publish, body: RoundSaved, is_included: bool) -> Steps[list[Effect]]:
+        subscription_number = self.subscription.number
+        successor = yield from self.versions.build_successor(step, body)
+        # A later Subscribe has named the previous model as the base of its catch-up.
+        if self.subscription.number != subscription_number:
+            return []
+        effects = self.versions.handle_publish(step, body, successor)
         effects += self.end_rounds(body.round_id, body.round_id if is_included else 0)
         assert self.model is not None and self.acceptance is not None
         self.updates.handle_model(self.model, True)
@@ -149,13 +159,14 @@ class JobParticipant:
         self._recent_plans.append(plan)
         self.updates.is_pipelined = is_pipelined
 
-    def take_update(self, plan: RoundPlan, now: float) -> tuple[PendingUpdate, IntegerVector]:
+    def take_update(self, plan: RoundPlan, now: float) -> Steps[tuple[PendingUpdate, IntegerVector]]:
         """Return the update for `plan`, or raise PadsumError."""
         self._has_offered_update = False
         if self.model is None or self._rounds.is_drawing(self.job_id) or not self._has_update(self.model, now):
             raise ProtocolError("no update is ready")
         self.updates.record_claim(self.model, self._round_count, now)
-        return self.updates.take_update(self.model, plan)
+        update, encode = self.updates.take_update(self.model, plan)
+        return update, (yield from calculate(plan.task.length, encode))
 
     def start_training(self, has_leader: bool, now: float) -> Compute | None:
         if (model := self.model) is None or not self._is_running or self.abstention:

@@ -25,6 +25,8 @@ class ActiveRound:
     model: Model | None
     masking_event: UpdateMasked | None = None
     sent_messages: list[Send] = field(default_factory=list)
+    # Another thread uses `content`. If the round is removed meanwhile, `content.end` is left to that thread's caller.
+    is_calculating: bool = False
 
     @property
     def job_id(self) -> str:
@@ -102,5 +104,5 @@ class RoundTable:
                 del self._ids_by_job[round_.job_id]
             self._timeouts.set_deadline(round_id, math.inf)
             self._unverified_bytes -= round_.unverified_bytes
-            effects += round_.content.end()
+            effects += () if round_.is_calculating else round_.content.end()
         return effects

@@ -2,8 +2,9 @@
 
 import itertools
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Protocol
 
 from padsum.errors import PadsumError
@@ -23,7 +24,7 @@ LEAD_TIME = 0.35
 
 
 class Encoder(Protocol):
-    """The part of a contributor that runs on the protocol's thread."""
+    """The part of a contributor that the protocol calls. Only `check_job` may overlap with a large `encode`."""
 
     def check_job(self, model: Any) -> None:
         """Raise PadsumError if this hospital will not contribute to the model's job."""
@@ -174,14 +175,11 @@ class Updates:
         if period_s < MAX_LEAD_PERIOD * duration_s:
             self._next_successor_at = now + period_s - LEAD_TIME * duration_s
 
-    def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, IntegerVector]:
-        """Quantize the pending update and forget it, so that it is masked once at most."""
-        update = self._pending.pop(model.task.task_id)
-        vector = self._encoder.encode(
-            update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants, plan.plan_hash
-        )
-        self._pending_round_id = plan.round_id
-        return update, vector
+    def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, Callable[[], IntegerVector]]:
+        """Forget the pending update, so that it is masked once at most. Also return a function that quantizes it."""
+        update, self._pending_round_id = self._pending.pop(model.task.task_id), plan.round_id
+        plan_values = plan.encoding or b"", plan.policy.min_honest_participants, plan.plan_hash
+        return update, partial(self._encoder.encode, update.contribution, model, *plan_values)
 
     def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
         """Tell the encoder whether the last upload was saved, once its round is no longer active."""

@@ -2,13 +2,15 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from padsum.events import VersionAdopted, VersionShown
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.history import MAX_STEP_COUNT, apply_step
+from padsum.protocol.history import MAX_STEP_COUNT, PARAMETER_BYTES, apply_step
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist, RecordEvent
+from padsum.protocol.hospital.inputs import Steps, calculate
 from padsum.protocol.log import Entry, ModelVersion, RosterChanged, RoundSaved
 from padsum.protocol.messages import JobAccepted, ModelSnapshot, Publish
 from padsum.protocol.model import Model
@@ -69,6 +71,11 @@ class CatchUp:
         else:
             self._steps.append(message)
 
+    def count_values(self, model: Model | None) -> int:
+        """Return about how many values `build_model` processes, or more."""
+        snapshot_count = 0 if self.snapshot is None else len(self.snapshot.model) // PARAMETER_BYTES
+        return snapshot_count + len(self._steps) * (snapshot_count or (model.task.length if model else 0))
+
     def build_model(self, acceptance: JobAccepted, model: Model | None, load_model: Callable[[Any], Model]) -> Model:
         """Return the model of `acceptance.version`. `model` is the hospital's own."""
         version = acceptance.version
@@ -113,9 +120,13 @@ class Versions:
         is_saved_round = entry is not None and isinstance(entry.body, RoundSaved)
         return self._install(version, entry, was_confirmed and is_saved_round and version.round_id > known.round_id)
 
-    def handle_publish(self, step: Publish, body: RoundSaved) -> list[Effect]:
+    def build_successor(self, step: Publish, body: RoundSaved) -> Steps[Model]:
         self._durable.check_round_id(self.job_id, body.round_id)
-        self.model = apply_step(_require_model(self.model), step)
+        model = _require_model(self.model)
+        return calculate(model.task.length, partial(apply_step, model, step))
+
+    def handle_publish(self, step: Publish, body: RoundSaved, successor: Model) -> list[Effect]:
+        self.model = successor
         return self._install(ModelVersion(body.round_id, step.entry.index, self.model.digest), step.entry, True)
 
     def _install(self, version: ModelVersion, entry: Entry | None, is_shown: bool) -> list[Effect]:
