@@ -5,6 +5,7 @@ import json
 from padsum.config.nodes import load_hospital_config
 from padsum.hospital.metrics import encode_metrics
 from padsum.hospital.model_store import list_model_paths
+from padsum.hospital.status_text import format_site_status
 from padsum.operations.site import change_settings, decide_job, read_site_status, set_state
 from padsum.operations.site_resources import add_dataset
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster, write_dataset
@@ -54,6 +55,10 @@ def test_administrator_controls_each_job(tmp_path):
         first, second = (cluster.call_operator(lambda client, n=n: client.get_progress(n)).statistic for n in (1, 2))
         assert first == second is not None
         assert list(read_jobs(outsider)) == ["all"]
+        status = wait_until(lambda: (item := read_site_status(outsider)).job_standings and item, "the standings")
+        [standing] = status.job_standings.values()
+        assert standing.interval_s == 0.2 and standing.interval_count and 0 < standing.key_share < 1
+        assert "intervals of 0.2 s" in format_site_status(status) and b"jobs_key_share{" in encode_metrics(status)
         assert [(job.abstention, job.round_count) for job in read_jobs(reviewer).values()] == [
             ("awaiting approval", 0)
         ] * 2

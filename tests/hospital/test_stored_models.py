@@ -64,7 +64,7 @@ async def run_site(config, *models, roster=ROSTER):
     site.set_trust((AUTHORITY.certificate, roster))
     for model in models:
         replace_job(site, model)
-    task = asyncio.create_task(site.run(DaemonStatus, mock.AsyncMock(return_value=())))
+    task = asyncio.create_task(site.run(DaemonStatus, mock.AsyncMock(return_value=()), mock.AsyncMock()))
     try:
         await wait_until_async(lambda: site._metrics_port)
         yield site

@@ -66,6 +66,10 @@ def _iterate_job_metrics(status: SiteStatus) -> Iterator[Metric]:
             yield GaugeMetricFamily(f"{_PREFIX}job_{name}", description, value)
         values = {job.job_id: value for job in status.jobs if (value := get_value(job)) is not None}
         yield _create_gauges(f"jobs_{name}", description, "job_id", values)
+    late = {job_id: standing.is_late for job_id, standing in status.job_standings.items()}
+    yield _create_gauges("jobs_late", "Whether the running job is behind its schedule.", "job_id", late)
+    shares = {job_id: standing.key_share for job_id, standing in status.job_standings.items()}
+    yield _create_gauges("jobs_key_share", "The running job's part of the recently used key.", "job_id", shares)
     waiting = {job.job_id: status.job_activities.get(job.job_id) == WORKER_WAIT_TEXT for job in status.jobs}
     yield _create_gauges("jobs_waiting_for_worker", "Whether the job waits for a training worker.", "job_id", waiting)
 

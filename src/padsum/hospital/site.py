@@ -28,7 +28,7 @@ from padsum.tasks import wait_for_event
 # The status shows only stored versions, so fast rounds need not write the model each time.
 MIN_STORE_INTERVAL_S = 10.0
 MAX_STORE_INTERVAL_S = 60.0
-# A status request reports the previous stock or version if the key servers or the disk take longer.
+# A status request reports the previous values if the key servers, the leader or the disk take longer.
 LINK_TIMEOUT_S = 0.25
 STORE_TIMEOUT_S = 2.0
 
@@ -97,7 +97,10 @@ class Site:
         return True
 
     async def run(
-        self, describe_daemon: Callable[[], DaemonStatus], read_links: Callable[[], Awaitable[tuple[LinkStatus, ...]]]
+        self,
+        describe_daemon: Callable[[], DaemonStatus],
+        read_links: Callable[[], Awaitable[tuple[LinkStatus, ...]]],
+        read_standings: Callable[[float], Awaitable[None]],
     ) -> None:
         """Serve the status and store the models, until cancelled."""
         link_task: asyncio.Task[None] | None = None
@@ -118,7 +121,7 @@ class Site:
                 self.jobs != self._stored_jobs or self._storage_problems.get("status")
             ):
                 store_task = asyncio.create_task(store_files())
-            await asyncio.wait([link_task], timeout=LINK_TIMEOUT_S)
+            await asyncio.gather(asyncio.wait([link_task], timeout=LINK_TIMEOUT_S), read_standings(LINK_TIMEOUT_S))
             if store_task is not None:
                 await asyncio.wait([store_task], timeout=STORE_TIMEOUT_S)
             round_counts = {job_id: job.round_count for job_id, job in self._stored_jobs.items()}

@@ -21,7 +21,7 @@ from padsum.hospital.sent_log import read_totals
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.protocol.key_messages import KeyProblem
-from padsum.protocol.messages import Abstention
+from padsum.protocol.messages import Abstention, JobStanding
 from padsum.storage import decode_with_checksum
 
 STATUS_FILE_NAME = "status.json"
@@ -117,6 +117,8 @@ class DaemonStatus(_Versioned, frozen=True):
     jobs: tuple[SiteJob, ...] = ()
     # By job ID: what the site does for a running job, or why it cannot contribute.
     job_activities: dict[str, str] = {}
+    # By job ID, for the running jobs, as the leader reports them.
+    job_standings: dict[str, JobStanding] = {}
 
 
 class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
@@ -198,7 +200,14 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     fields = msgspec.structs.asdict(replace(daemon, job=job, jobs=tuple(map(complete_job, daemon.jobs))))
     fields["sent_bytes"] = max(daemon.sent_bytes, totals.sent_bytes)
     if daemon_state != "running":
-        fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None, "job_activities": {}}
+        fields |= {
+            "leader_id": None,
+            "coordinators": (),
+            "links": (),
+            "metrics_port": None,
+            "job_activities": {},
+            "job_standings": {},
+        }
     if consent.has_unaccepted_limits:
         fields["problems"] += ("node.toml protects less than the defaults; see `padsum limits`",)
     return SiteStatus(

@@ -8,6 +8,7 @@ from itertools import groupby
 from padsum.formatting import format_bytes, format_ids, format_wall_time, replace_control_characters
 from padsum.hospital.patient_budgets import DatasetBudget
 from padsum.hospital.status import SiteJob, SiteStatus
+from padsum.protocol.messages import JobStanding
 
 _PARTICIPATION_TEXTS = {
     None: "active",
@@ -56,7 +57,9 @@ def _iterate_rows(status: SiteStatus) -> Iterator[tuple[str, str]]:
     if not status.jobs:
         yield "Job", "none received"
     for job in status.jobs:
-        yield from _iterate_job_rows(job, status.job_activities.get(job.job_id, ""))
+        yield from _iterate_job_rows(
+            job, status.job_activities.get(job.job_id, ""), status.job_standings.get(job.job_id)
+        )
     last_round = f", the last in round ID {status.saved_round_id}" if status.saved_count else ""
     yield "Rounds", f"{status.update_count} updates sent, {status.saved_count} in saved rounds{last_round}"
     yield "Sent", f"{format_bytes(status.sent_bytes)}, of which {format_bytes(status.update_bytes)} are masked updates"
@@ -96,7 +99,7 @@ def _describe_participation(status: SiteStatus) -> str:
     return text + f"; cohorts of at least {status.min_cohort_size}" * bool(status.min_cohort_size)
 
 
-def _iterate_job_rows(job: SiteJob, activity: str) -> Iterator[tuple[str, str]]:
+def _iterate_job_rows(job: SiteJob, activity: str, standing: JobStanding | None) -> Iterator[tuple[str, str]]:
     budget = "THIS JOB HAS NO DIFFERENTIAL PRIVACY"
     if job.epsilon is not None:
         budget = f"job epsilon {job.epsilon:.2f} of {job.settings.privacy.epsilon:g}"
@@ -107,10 +110,19 @@ def _iterate_job_rows(job: SiteJob, activity: str) -> Iterator[tuple[str, str]]:
     if not job.is_unfinished:
         return
     yield "", f"data set {job.settings.dataset}; " * job.settings.has_data + f"cohort of {format_cohort(job)}"
+    if standing is not None:
+        yield "", f"{_describe_punctuality(standing)}; {standing.key_share:.1%} of the key"
     if job.abstention:
         yield "", _PARTICIPATION_TEXTS[job.abstention]
     elif activity and job.state == "running":
         yield "", activity
+
+
+def _describe_punctuality(standing: JobStanding) -> str:
+    if not standing.interval_s:
+        return "unpaced"
+    counts = f"{standing.on_time_interval_count} of {standing.interval_count} intervals of {standing.interval_s:g} s"
+    return f"{'LATE' if standing.is_late else 'on time'}, with a round in {counts}"
 
 
 def _describe_connection(status: SiteStatus) -> str:

@@ -375,6 +375,26 @@ class StockReport(BaseMessage, frozen=True):
     latencies_s: dict[Annotated[int, msgspec.Meta(ge=0, le=65535)], float] = msgspec.field(default_factory=dict)
 
 
+class GetJobStandings(BaseMessage, frozen=True):
+    """A hospital sends it when its own status is read."""
+
+
+class JobStanding(msgspec.Struct, frozen=True):
+    """Of a running job's `interval_count` intervals under this leader, `on_time_interval_count` have had a round."""
+
+    interval_s: Duration
+    is_late: bool
+    on_time_interval_count: Offset
+    interval_count: Offset
+    key_share: Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class JobStandings(BaseMessage, frozen=True):
+    """Answers GetJobStandings, for the running jobs whose cohort has the hospital."""
+
+    jobs: Annotated[dict[JobId, JobStanding], msgspec.Meta(max_length=MAX_JOB_COUNT)]
+
+
 class Refusal(BaseMessage, frozen=True):
     """A coordinator's reply to a message that it refused."""
 
@@ -382,10 +402,10 @@ class Refusal(BaseMessage, frozen=True):
 
 
 HospitalJobMessage = Subscribe | Unsubscribe | Status | HolderProbe
-SessionMessage = Heartbeat | SiteStatus | StockReport | HospitalJobMessage | HospitalRoundMessage
+SessionMessage = Heartbeat | SiteStatus | GetJobStandings | StockReport | HospitalJobMessage | HospitalRoundMessage
 HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | BlobPart | SessionMessage
 LeaderJobMessage = JobOffer | ModelSnapshot | JobAccepted | JobRemoved | CostsChanged | Publish | Abandon | HolderProbe
-LeaderSessionMessage = SessionAccepted | StockLifetime | SessionIntervals | LogHead
+LeaderSessionMessage = SessionAccepted | StockLifetime | SessionIntervals | JobStandings | LogHead
 LeaderMessage = LeaderSessionMessage | LeaderJobMessage | Open | Resend | LeaderRoundMessage
 CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 

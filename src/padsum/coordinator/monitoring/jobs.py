@@ -92,14 +92,13 @@ def build_report(status: FederationStatus, state: LogState, leader: Leader | Non
             report = replace(report, validation=validation)
     if leader is None or not job.is_running:
         return report
-    lateness = leader.get_job(status.job_id).lateness
-    on_time_count, interval_count = lateness.count_intervals(now)
+    standing = leader.get_standing(status.job_id, now)
     return replace(
         report,
-        is_late=lateness.find_lateness(now) is not None,
-        on_time_interval_count=on_time_count,
-        interval_count=interval_count,
-        key_share=leader.opener.allocator.get_key_share(status.job_id),
+        is_late=standing.is_late,
+        on_time_interval_count=standing.on_time_interval_count,
+        interval_count=standing.interval_count,
+        key_share=standing.key_share,
     )
 
 
