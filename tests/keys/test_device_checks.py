@@ -84,6 +84,7 @@ async def test_undeclared_pool_is_named(network, device, first_shared_id, capaci
     ("supply_fields", "expected_severity", "expected_text"),
     [
         ({"site_bytes_per_s": 500_000, "trunks": (TRUNK,)}, "ok", "limited by trunk 1"),
+        ({"trunks": (Trunk(tuple(range(10)), (10, 11), 5000),)}, "ok", "in rounds of all hospitals"),
         ({"site_bytes_per_s": 1000, "trunks": (TRUNK,)}, "failure", "limited by the device of hospital"),
     ],
 )

@@ -5,7 +5,9 @@ from functools import partial
 import numpy as np
 import pytest
 
+from padsum.keys.health import MIN_BIAS_TEST_BYTES
 from padsum.masking.policy import Policy
+from padsum.scheduling.buffers import MIN_BUFFERED_PAD_BYTES
 from padsum.scheduling.capacity import SharedCapacity
 from padsum.scheduling.decisions import WaitCause
 from padsum.scheduling.settings import RoundSettings
@@ -105,6 +107,14 @@ def test_overload_is_shared_max_min_fairly_by_weight():
     assert [simulation.allocator.is_above_share(job.name) for job in (modest, *greedy)] == [False, True, True]
     assert not list_rounds(simulation, "unpaced", 10)
     assert simulation.get_wait("unpaced").cause is WaitCause.KEY
+
+
+def test_tiny_pads_count_with_the_key_that_they_take_from_a_device():
+    jobs = [SimulatedJob("tiny", lambda *counts: 70, interval_s=0.05), create_job("modest", 2, interval_s=12)]
+    simulation = simulate(jobs, 5, has_split_pools=True)
+
+    assert simulation.scheduler.key_demand.pad_bytes >= MIN_BUFFERED_PAD_BYTES == MIN_BIAS_TEST_BYTES
+    assert [simulation.allocator.is_above_share(job.name) for job in jobs] == [True, False]
 
 
 def test_large_paced_job_with_ample_time_stops_no_unpaced_one():

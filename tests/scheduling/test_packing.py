@@ -12,9 +12,8 @@ def pack_links(pad_counts, share_count, min_count, max_holder_count=64, loss_rat
     pad_counts = np.triu(pad_counts, 1) + np.triu(pad_counts, 1).T + np.diag(np.full(count, np.inf))
     everyone = np.ones(count, dtype=bool)
     slack = SlackModel(3, loss_rate)
-    demand = Demand(
-        share_count, max_holder_count, everyone, np.zeros(count), everyone, np.ones(count), 0, min_count, slack
-    )
+    zeros = np.zeros(count)
+    demand = Demand(share_count, max_holder_count, everyone, zeros, everyone, zeros + 1, 0, min_count, slack, zeros)
     return pack_round(demand, pad_counts, pad_counts)
 
 

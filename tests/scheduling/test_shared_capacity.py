@@ -11,7 +11,7 @@ from padsum.masking.policy import Policy
 from padsum.scheduling.admission import build_empty_network, compute_paced_load, estimate_demand
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.capacity import SharedCapacity, Trunk
-from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulation import Dropouts, Environment, SimulatedJob, Simulation
 from padsum.scheduling.stock import LinkStock, StockTable
@@ -199,6 +199,29 @@ def test_waiting_round_keeps_the_holders_for_which_key_is_buffered():
 
     assert scheduler.key_demand.layout.holder_ids == holder_ids
     assert propose_buffered_round(table, range(12), is_split=True).key_demand.layout.holder_ids != holder_ids
+
+
+def test_hospitals_behind_a_slow_trunk_take_turns():
+    simulation = simulate(compute_pad_bytes, 200, capacity=SharedCapacity(100_000, (Trunk(NEAR_IDS, FAR_IDS, 50_000),)))
+
+    counts = np.bincount(np.concatenate([item.participant_ids for item in simulation.rounds]))[list(FAR_IDS)]
+    assert counts.max() < len(simulation.rounds) / 2
+    assert counts.min() > 0.8 * counts.max()
+
+
+def test_no_key_is_buffered_for_the_first_few_hospitals_of_a_paced_job():
+    table = StockTable(TWO_REGIONS)
+    scheduler = Scheduler(POLICY, RoundSettings(interval_s=60), table)
+    scheduler.availability.set_members(range(COUNT), 0.0)
+    scheduler.availability.set_states(range(13), HospitalState.TRAINING, 0.0)
+    has_demands = []
+    for now in (0.0, 2.0, 4.0):
+        for hospital_id in range(COUNT):
+            report_links(table, hospital_id, now, stock_bytes=0)
+        scheduler.plan_next_round(now, compute_pad_bytes, compute_pad_bytes, allocation=Allocation(job_count=2))
+        has_demands.append(bool(table.groups.get_link_demands(0)))
+
+    assert has_demands == [False, False, True]
 
 
 def test_paced_loads_add_up_per_pool():

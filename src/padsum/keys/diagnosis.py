@@ -38,8 +38,10 @@ from padsum.masking.task import Task
 from padsum.protocol.key_messages import BufferDemand, KeyProblemCause
 from padsum.protocol.roster import Roster
 from padsum.scheduling.admission import build_empty_network, compute_paced_load, estimate_demand
+from padsum.scheduling.budget import Conditions
 from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.workload import Workload, WorkloadJob, forecast_workload
 
 MEASUREMENT_S = 2.0
 MAX_MEASURED_REQUEST_COUNT = 2000
@@ -161,10 +163,28 @@ def _find_group_limit(
     load = compute_paced_load(network, [demand])
     rate = link_rate if load.group is None else load.group.bytes_per_s
     updates_per_hour = 3600 * len(demand.key_demand.layout.contributor_ids) / demand.period_s
-    return Limit(
-        demand.period_s / NARROW_PAD_FRACTION,
-        f"{load.description} at {format_bytes(rate)}/s, which allows about {updates_per_hour:,.0f} updates per hour",
-    )
+    throughput = f"{updates_per_hour:,.0f} updates per hour"
+    if load.group is not None and load.group.side_b is not None:
+        # Unpaced rounds include the hospitals behind a trunk only as often as it has their key.
+        job = WorkloadJob("", 0, sizer, sizer, UNLIMITED_LIFETIME_S, range(len(member_ids)), 0.0, 1.0)
+        matrix = np.zeros((len(member_ids), len(member_ids)))
+        matrix[:, : network.hub_count], matrix[: network.hub_count] = network.rates, network.rates.T
+        conditions = Conditions(0, has_split_pools=is_buffered)
+        workload = Workload(matrix, _renumber_trunks(capacity, member_ids), config.policy, conditions, [job])
+        if result := forecast_workload(workload).jobs.get(job):
+            unpaced_count = 3600 * result.rounds_per_s * result.saved_fraction * result.participant_count
+            throughput = f"{unpaced_count:,.0f} updates per hour, or {updates_per_hour:,.0f} in rounds of all hospitals"
+    description = f"{load.description} at {format_bytes(rate)}/s, which allows about {throughput}"
+    return Limit(demand.period_s / NARROW_PAD_FRACTION, description)
+
+
+def _renumber_trunks(capacity: SharedCapacity, member_ids: list[int]) -> SharedCapacity:
+    """Return `capacity` with each hospital's index in `member_ids` instead of its ID."""
+    trunks = []
+    for trunk in capacity.trunks:
+        side_a, side_b = (np.flatnonzero(np.isin(member_ids, side)).tolist() for side in (trunk.side_a, trunk.side_b))
+        trunks += [Trunk(tuple(side_a), tuple(side_b), trunk.bytes_per_s)] if side_a and side_b else []
+    return SharedCapacity(capacity.site_bytes_per_s, tuple(trunks))
 
 
 def find_tightest_limit(

@@ -19,6 +19,7 @@ from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.traffic import Traffic
 from padsum.protocol.leader.widths import WidthController
 from padsum.scheduling.availability import AvailabilityTable
+from padsum.scheduling.buffers import MIN_BUFFERED_PAD_BYTES
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 from padsum.scheduling.workload import WorkloadJob
@@ -56,9 +57,9 @@ def create_sizer(
 
 
 def create_task_sizer(get_task: Callable[[int], Task], is_buffered: bool) -> PadSizer:
-    overhead_bytes = BUFFERED_PAD_OVERHEAD_BYTES * is_buffered
-    return lambda count, holder_count, stripe_count: (
-        overhead_bytes + compute_pad_bytes(get_task(count), count, holder_count, stripe_count)
+    overhead_bytes, min_bytes = (BUFFERED_PAD_OVERHEAD_BYTES, MIN_BUFFERED_PAD_BYTES) if is_buffered else (0, 0)
+    return lambda count, holder_count, stripe_count: max(
+        overhead_bytes + compute_pad_bytes(get_task(count), count, holder_count, stripe_count), min_bytes
     )
 
 

@@ -90,7 +90,7 @@ def estimate_demand(
         group_bytes = network.group_index.sum_by_group(network.count_sent_pads(layout)) * key_demand.pad_bytes
         period_s = float((group_bytes / network.group_rates).max(initial=proposal.period_s))
         demand = JobDemand(key_demand, period_s, settings.interval_s)
-        if len(layout.contributor_ids) >= MIN_COHORT_FRACTION * len(availability.cohort_ids):
+        if not settings.interval_s or len(layout.contributor_ids) >= MIN_COHORT_FRACTION * len(availability.cohort_ids):
             break
     return demand
 

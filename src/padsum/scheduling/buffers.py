@@ -8,6 +8,9 @@ import numpy as np
 
 from padsum.scheduling.network import Floats, Indexes
 
+# A smaller pad takes this much buffered key nevertheless, because the health tests need it.
+MIN_BUFFERED_PAD_BYTES = 568
+
 
 class DrawSummary(msgspec.Struct, frozen=True, array_like=True):
     """A set of rounds in which one hospital sends pads. IDs only grow, so no earlier round can replace a later one."""

@@ -49,6 +49,7 @@ class Demand:
     min_awaited_fraction: float
     min_contributor_count: int
     slack: SlackModel
+    invited_at: Floats  # by hospital: its last round. Where a capacity group has key for few senders, they take turns.
 
     def compute_awaited_fraction(self, contributors: Mask | Indexes) -> float:
         """Return the part of the awaited senders that contributes: by count or by weight, whichever is less."""
@@ -87,7 +88,8 @@ def pack_within_groups(
             is_worst = np.arange(len(excesses)) == excesses.argmax()
             drawn_counts = (sent_counts * groups.combine_by_link(np.add, 1.0 * is_worst, 0.0)).sum(axis=1)
             senders = np.flatnonzero(drawn_counts)
-            senders = senders[np.lexsort((-drawn_counts[senders], demand.weights[senders] / drawn_counts[senders]))]
+            values = demand.weights[senders] / drawn_counts[senders]
+            senders = senders[np.lexsort((-drawn_counts[senders], -demand.invited_at[senders], values))]
             removed = senders[: np.searchsorted(np.cumsum(drawn_counts[senders]), excesses.max()) + 1]
             sent_counts[removed] = is_contributor[removed] = False
             if not demand.is_met_by(is_contributor):

@@ -106,3 +106,13 @@ def test_unsupported_wrap_capacity_is_refused(wrap_capacity):
 
 def test_task_without_a_width_has_its_first_encoding():
     assert msgspec.to_builtins(narrow_for_deviation(TASK, 9).widen()).keys() == {"task_id", "length", "bound"}
+
+
+def test_next_leader_keeps_the_width_unless_a_sum_has_overflowed_since():
+    previous, successor = WidthController(), WidthController()
+    key_bits = run_normal_rounds([9.5] * 10, previous)
+    successor.import_sums(previous.export_sums())
+
+    assert run_normal_rounds([9.5], successor) == [pytest.approx(key_bits[-1], rel=0.03)]
+    assert run_normal_rounds([95], previous) == [None]
+    assert not previous.export_sums()
