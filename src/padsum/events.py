@@ -83,13 +83,17 @@ class PadsReceived(BaseEvent, frozen=True):
 
 
 class PadsUsed(BaseEvent, frozen=True):
-    """Recorded before the result leaves. `used_at` follows the arithmetic."""
+    """Recorded before the result leaves. `used_at` follows the arithmetic.
+
+    `expires_at` is the earliest of the pads. Releases up to 0.4.0 did not record it.
+    """
 
     round_id: int
     purpose: Literal["mask", "response"]
     peer_ids: tuple[int, ...]
     key_ids: tuple[bytes, ...]
     used_at: float
+    expires_at: float | None = None
 
 
 class PadsDestroyed(BaseEvent, frozen=True):

@@ -146,6 +146,8 @@ class Facts:
     acknowledgers_at_save: dict[SavedRound, int] = field(default_factory=dict)
     last_replica_states: dict[int, str] = field(default_factory=dict)
     version_count: int = 0
+    # The pads whose use was recorded without their expiry. A summary omits it, since it compares the deliveries.
+    undated_use_count: int = 0
 
     def summarize(self) -> FactsSummary:
         return FactsSummary(

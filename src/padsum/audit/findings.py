@@ -32,12 +32,17 @@ class PromiseResult(msgspec.Struct, frozen=True):
 
 
 class Verification(msgspec.Struct, frozen=True):
-    """Each message starts with the promises that it concerns. A gap is evidence that the history should have had."""
+    """Each message starts with the promises that it concerns. A gap is evidence that the history should have had.
+
+    `alterations` are the places where a record has changed since it was written. `notes` describe signed evidence.
+    """
 
     promises: dict[str, PromiseResult]
     violations: list[str]
     gaps: list[str]
     is_recorded: bool = False
+    alterations: list[str] = []
+    notes: list[str] = []
 
     def get_unshown_promises(self) -> list[str]:
         return [promise for promise, result in self.promises.items() if result.status in ("incomplete", "not shown")]
@@ -46,6 +51,8 @@ class Verification(msgspec.Struct, frozen=True):
         """A recorded history must show every promise in full. A deployment's logs must show at least one round."""
         if violation_count := sum(result.violation_count for result in self.promises.values()):
             return f"violation_count={violation_count:,}"
+        if self.alterations:
+            return "a record has been altered or damaged"
         if not self.promises["P6"].checked_count:
             return "the history has no closed round"
         if (self.is_recorded or require_complete) and (unshown_promises := self.get_unshown_promises()):
@@ -58,12 +65,15 @@ class FindingsSummary(msgspec.Struct):
     gaps: list[str]
     violation_counts: dict[str, int]
     gap_counts: dict[str, int]
+    alterations: list[str] = []
 
 
 class Findings:
     def __init__(self) -> None:
         self._violations: list[str] = []
         self._gaps: list[str] = []
+        self._alterations: list[str] = []
+        self._notes: list[str] = []
         self._violation_counts: Counter[str] = Counter()
         self._gap_counts: Counter[str] = Counter()
         self._checked: dict[str, tuple[int, str]] = {}
@@ -89,6 +99,15 @@ class Findings:
         else:
             self.add_gap(promise, message)
 
+    def add_alteration(self, message: str) -> None:
+        """Events may be missing or false there, so no promise is shown in full."""
+        if len(self._alterations) < MAX_MESSAGE_COUNT:
+            self._alterations.append(message)
+        self._gap_counts.update(tuple(PROMISES))
+
+    def add_note(self, message: str) -> None:
+        self._notes.append(message)
+
     def add_limit(self, promise: str, message: str) -> None:
         self._limits[promise].append(message)
 
@@ -96,9 +115,11 @@ class Findings:
         self._checked[promise] = count, unit
 
     def summarize(self) -> FindingsSummary:
-        return FindingsSummary(self._violations, self._gaps, dict(self._violation_counts), dict(self._gap_counts))
+        counts = dict(self._violation_counts), dict(self._gap_counts)
+        return FindingsSummary(self._violations, self._gaps, *counts, self._alterations)
 
     def merge(self, summary: FindingsSummary) -> None:
+        self._alterations += summary.alterations
         for own_messages, own_counts, messages, counts in (
             (self._violations, self._violation_counts, summary.violations, summary.violation_counts),
             (self._gaps, self._gap_counts, summary.gaps, summary.gap_counts),
@@ -118,4 +139,4 @@ class Findings:
                 status = "incomplete"
             limits = tuple(self._limits[promise])
             promises[promise] = PromiseResult(status, checked_count, unit, violation_count, gap_count, limits)
-        return Verification(promises, self._violations, self._gaps, is_recorded)
+        return Verification(promises, self._violations, self._gaps, is_recorded, self._alterations, self._notes)

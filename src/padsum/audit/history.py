@@ -17,20 +17,20 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatch
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple, Protocol
 
 import msgspec
 
 from padsum import events
 from padsum.audit.findings import PROMISES, Findings
-from padsum.audit.log import FILE_PATTERN
+from padsum.audit.log import FILE_PATTERN, ChainedRecord, hash_line
 from padsum.errors import ConfigError
 
 NODE_NAME_PATTERN = re.compile(r"(hospital|coordinator|key-server)-(\d{1,4})")
 # "replace_node" is no scenario action: whoever replaces a machine writes that line (docs/scenarios.md).
 DISK_LOSS_ACTIONS = frozenset({"wipe_disk", "restore_old_disk", "replace_node"})
 
-_decode_record = msgspec.json.Decoder(events.AuditRecord).decode
+_decode_record = msgspec.json.Decoder(ChainedRecord).decode
 
 
 class Node(NamedTuple):
@@ -41,10 +41,21 @@ class Node(NamedTuple):
         return f"{self.role}-{self.node_id}"
 
 
+class LogFile(Protocol):
+    """A Path, or a member of an export."""
+
+    @property
+    def stem(self) -> str: ...
+
+    def stat(self) -> os.stat_result: ...
+
+    def open(self, mode: str, buffering: int) -> IO[bytes]: ...
+
+
 class NodeLog(NamedTuple):
     node: Node
     directory: Path
-    paths: list[Path]
+    paths: Sequence[LogFile]
 
 
 class Thresholds(msgspec.Struct, frozen=True):
@@ -131,7 +142,7 @@ def _add_evidence(history: History, directory: Path, file_names: list[str]) -> b
     if directory.name.startswith("aggregator-"):
         return False  # An aggregator node records nothing that a promise depends on.
     if paths := [directory / name for name in file_names if re.fullmatch(r"events-\d+\.jsonl", name)]:
-        paths.sort(key=_get_file_index)
+        paths.sort(key=get_file_index)
         history.logs.append(NodeLog(node or _read_node(paths), directory, paths))
         history.is_recorded |= directory.parent.name == "history"
     return True
@@ -153,7 +164,7 @@ def _add_faults(history: History, path: Path) -> None:
             history.disk_loss_names.update(fault.targets)
 
 
-def _get_file_index(path: Path) -> int:
+def get_file_index(path: LogFile) -> int:
     return int(path.stem.removeprefix("events-"))
 
 
@@ -164,33 +175,43 @@ def _read_node(paths: list[Path]) -> Node:
     raise ConfigError(f"{paths[0].parent} does not say whose log it holds; name it after the node, as in hospital-7")
 
 
-def read_events(paths: list[Path], findings: Findings) -> Iterator[events.Event | None]:
+def read_events(paths: Sequence[LogFile], findings: Findings) -> Iterator[events.Event | None]:
     """Yield a node's events, and None wherever some may be missing, the start included.
 
     A torn last line is no gap: an event is recorded before its effect, so its process died before the effect.
     """
-    previous_index = None
+    previous_index, is_chained = None, False
+    previous_hash: bytes | None = None
     for path in paths:
-        is_continued = previous_index is not None and _get_file_index(path) == previous_index + 1
+        is_continued = previous_index is not None and get_file_index(path) == previous_index + 1
         if not is_continued:
+            previous_hash = None
             yield None
         is_first = previous_index is None
-        previous_index = _get_file_index(path)
+        previous_index = get_file_index(path)
         with path.open("rb", buffering=2**20) as file:
             for line_number, line in enumerate(file, 1):
+                expected_hash = previous_hash
+                if line.endswith(b"\n") and not line.isspace():
+                    previous_hash = hash_line(line)
                 try:
-                    event = _decode_record(line).event
+                    event = (record := _decode_record(line)).event
                 except (ValueError, msgspec.DecodeError, RecursionError) as error:
                     if line.endswith(b"\n") and line.strip():
                         findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number} is unreadable: {error}")
                     yield None
                     continue
+                is_chained |= bool(record.previous_hash)
+                if is_chained and expected_hash not in (None, record.previous_hash):
+                    findings.add_alteration(f"the hash chain breaks before {path}:{line_number}")
+                    yield None
                 if isinstance(event, events.NodeStarted) and event.format_version != events.AUDIT_FORMAT_VERSION:
                     raise ConfigError(
                         f"{path} has format_version={event.format_version}; "
                         f"this program reads {events.AUDIT_FORMAT_VERSION}"
                     )
-                if line_number == 1 and not (is_first or is_continued or isinstance(event, events.NodeStarted)):
+                is_start = isinstance(event, events.NodeStarted) and not record.previous_hash
+                if line_number == 1 and not (is_first or is_continued or is_start):
                     findings.add_shared_gap(tuple(PROMISES), f"the file before {path} is missing")
                 if isinstance(event, events.EventsLost):
                     findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number}: {event.count} events were lost")

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import logging
 import os
 import threading
@@ -23,8 +24,18 @@ FILE_PATTERN = "events-*.jsonl"
 logger = logging.getLogger(__name__)
 
 
+class ChainedRecord(AuditRecord, frozen=True):
+    """`previous_hash` is `hash_line` of the node's last whole line, in any file. Releases up to 0.4.0 wrote none."""
+
+    previous_hash: bytes = b""
+
+
+def hash_line(line: bytes) -> bytes:
+    return hashlib.sha256(line.rstrip()).digest()
+
+
 class AuditLog:
-    """Appends JSON lines to `events-NNNNNNNN.jsonl`, unbuffered so that they survive SIGKILL.
+    """Appends hash-chained JSON lines to `events-NNNNNNNN.jsonl`, unbuffered so that they survive SIGKILL.
 
     A torn line can only be the last one of a file. The oldest files are deleted when the log would exceed the size of
     `max_file_count` full files; None keeps every file.
@@ -39,6 +50,7 @@ class AuditLog:
         self._encoder = msgspec.json.Encoder()
         self._descriptor: int | None = None
         self._file_bytes = 0
+        self._previous_hash: bytes | None = None
         self.lost_count = 0
         self._lock = threading.Lock()
 
@@ -64,8 +76,13 @@ class AuditLog:
             self._descriptor = None
 
     def _append_event(self, event: Event) -> None:
-        line = self._encoder.encode(AuditRecord(time.time(), get_monotonic_time(), event)) + b"\n"
+        if self._previous_hash is None:
+            self._previous_hash = _read_last_hash(self.directory)
+        record = ChainedRecord(time.time(), get_monotonic_time(), event, self._previous_hash)
+        line = self._encoder.encode(record) + b"\n"
         if self._descriptor is None or self._file_bytes >= self._max_file_bytes:
+            if self._descriptor is not None:
+                _sync_file(self._descriptor)
             self.close()
             self._descriptor = self._open_next_file()
             self._file_bytes = os.fstat(self._descriptor).st_size
@@ -73,6 +90,7 @@ class AuditLog:
             os.ftruncate(self._descriptor, self._file_bytes)
             raise OSError("short write")
         self._file_bytes += len(line)
+        self._previous_hash = hash_line(line)
 
     def _open_next_file(self) -> int:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -102,6 +120,37 @@ class AuditLog:
             return descriptor
         os.close(descriptor)
         return None
+
+
+def open_audit_log(directory: Path, retention_days: float | None) -> AuditLog:
+    """With `retention_days`, only its age ends a file's life, since key devices fill the size limit within weeks."""
+    return AuditLog(directory, max_file_count=MAX_FILE_COUNT if retention_days is None else None)
+
+
+def estimate_growth_bytes(directory: Path, retention_days: float) -> float:
+    """Return how much the record will still grow, at the rate of its last files. Return 0 in the first hour."""
+    statuses = [path.stat() for path in sorted(directory.glob(FILE_PATTERN))]
+    recent = statuses[-MAX_FILE_COUNT:]
+    if not recent or (elapsed_s := recent[-1].st_mtime - recent[0].st_mtime) < 3600:
+        return 0.0
+    bytes_per_day = sum(status.st_size for status in recent[1:]) / elapsed_s * 86400
+    return max(bytes_per_day * retention_days - sum(status.st_size for status in statuses), 0.0)
+
+
+def _sync_file(descriptor: int) -> None:
+    """Call this before a new file refers to the end of this one, or a power loss would break the chain."""
+    with contextlib.suppress(OSError):
+        os.fsync(descriptor)
+
+
+def _read_last_hash(directory: Path) -> bytes:
+    for path in sorted(directory.glob(FILE_PATTERN), reverse=True):
+        with contextlib.suppress(FileNotFoundError, PermissionError), path.open("rb") as file:
+            _sync_file(file.fileno())
+            content = file.read()
+            if (end := content.rfind(b"\n")) >= 0:
+                return hash_line(content[content.rfind(b"\n", 0, end) + 1 : end])
+    return hash_line(b"")
 
 
 def _open_locked(path: Path, flags: int) -> int:

@@ -149,12 +149,15 @@ def _list_segments(directory: Path) -> list[Path]:
     return sorted(directory.glob("log/[0-9]*.log"))
 
 
-def read_replica(directory: Path) -> Replica:
-    replica = Replica(directory)
+def read_replica(directory: Path, last_index: int | None = None) -> Replica:
+    """`last_index` is a backup's: the entries up to it are committed, and later ones are left by a failed run."""
+    replica = Replica(directory, last_index or 0)
     # The last saved round: of each job at present, and of each model's job when that model was the current one.
     saved_round_ids, model_round_ids = dict[str, int](), {b"": 0}
     for path in _list_segments(directory):
         for record, entry in _read_records(path):
+            if last_index is not None and entry.index > last_index:
+                return replica
             replica.commit_index = max(replica.commit_index, record.commit_index)
             replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
             body, job_id = entry.body, entry.body.job_id

@@ -45,8 +45,11 @@ class SavedRoundChecker:
             for job_id, round_id in replica.pruned_round_ids.items():
                 self._pruned_round_ids[job_id] = max(self._pruned_round_ids[job_id], round_id)
 
+    def _describe_replica(self, coordinator_id: int) -> str:
+        return f"the round log of coordinator-{coordinator_id}"
+
     def _add_logged_saves(self, coordinator_id: int, replica: Replica) -> None:
-        source = f"the round log of coordinator-{coordinator_id}"
+        source = self._describe_replica(coordinator_id)
         for save, index in replica.saves.items():
             round_facts = self._facts.rounds[save.round_id]
             if index <= replica.commit_index or save.model_digest in round_facts.shown_digests:
@@ -94,6 +97,9 @@ class SavedRoundChecker:
             self._findings.add_limit("P5", "audit logs hold no updates; only `padsum bench` records them")
         if pruned_round_id := max(self._pruned_round_ids.values(), default=0):
             self._findings.add_limit("P3", f"the aggregates up to round_id={pruned_round_id} were pruned")
+        self._report_missing_replicas()
+
+    def _report_missing_replicas(self) -> None:
         if self._history.replica_count is None:
             self._findings.add_limit(
                 "P3", f"no coordinator's node.toml was found; assuming {self._replica_count} replicas"

@@ -245,6 +245,11 @@ class _HospitalScanner(_Scanner):
                 f"{self._name} used, in round_id={event.round_id}, {ages_s.count(-math.inf)} pads that it had already "
                 "used or destroyed, or that this process did not receive for this round",
             )
+        if event.expires_at is None:
+            self._facts.undated_use_count += len(event.key_ids)
+        elif event.used_at >= event.expires_at:
+            message = f"{self._name} used a pad in round_id={event.round_id} after its own record of the expiry"
+            self._findings.add_violation("P2", message)
         step = Step.MASK if event.purpose == "mask" else Step.RESPONSE
         if any(
             pad and (pad.peer_id, pad.use_step) != (key, step) for pad, key in zip(pads, event.peer_ids, strict=True)

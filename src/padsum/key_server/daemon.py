@@ -4,7 +4,7 @@ import asyncio
 from contextlib import ExitStack
 from functools import partial
 
-from padsum.audit.log import AuditLog
+from padsum.audit.log import AuditLog, open_audit_log
 from padsum.config.endpoints import get_shard_range
 from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
 from padsum.errors import ConfigError, PadsumError
@@ -55,7 +55,7 @@ async def run_key_server(
     with ExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory))
         if observer is None:
-            observer = audit_log = AuditLog(config.audit_directory)
+            observer = audit_log = open_audit_log(config.audit_directory, config.audit_retention_days)
             stack.callback(audit_log.close)
         observer.record(NodeStarted(config.name))
         service = KeyService(links or create_link_table(config), observer)

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from padsum.audit.log import AuditLog
+from padsum.audit.log import open_audit_log
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.dashboard.server import serve_dashboard
@@ -15,7 +15,7 @@ from padsum.transport.tls import create_server_context
 async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:
     """Serve until cancelled."""
     with lock_directory(config.data_directory):
-        observer = observer or AuditLog(config.audit_directory)
+        observer = observer or open_audit_log(config.audit_directory, config.audit_retention_days)
         observer.record(NodeStarted(config.name))
         coordinator = Coordinator(config, observer, CoordinatorEnvironment())
         with unwrap_task_errors():

@@ -13,6 +13,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from padsum.audit.log import estimate_growth_bytes
 from padsum.config.address import Address, can_listen, is_loopback
 from padsum.config.endpoints import DialingConfig
 from padsum.config.key_devices import check_key_ages
@@ -122,6 +123,8 @@ def check_bundle(
         findings.append(Finding(config.name, "swap", "warning", risk))
     if not isinstance(config, OperatorConfig | AggregatorConfig):
         run_check("disk", lambda: _check_disk(config))
+        if (retention_days := config.audit_retention_days) is not None and config.audit_directory.exists():
+            run_check("audit record", lambda: _check_retention(config.audit_directory, retention_days))
     if list_listen_addresses(config):
         run_check("ports", lambda: _check_ports(config))
     if isinstance(config, CoordinatorConfig):
@@ -200,6 +203,14 @@ def _check_disk(config: NodeConfig) -> Outcome:
     if isinstance(config, CoordinatorConfig) and free_bytes < RECOMMENDED_COORDINATOR_FREE_BYTES:
         return "warning", f"{detail}; {RECOMMENDED_COORDINATOR_FREE_BYTES / 1e9:g} GB are recommended"
     return ("warning", f"{detail}; every round waits for such writes") if fsync_s > SLOW_FSYNC_S else ("ok", detail)
+
+
+def _check_retention(directory: Path, retention_days: float) -> Outcome:
+    growth_bytes, free_bytes = estimate_growth_bytes(directory, retention_days), shutil.disk_usage(directory).free
+    detail = f"audit_retention_days={retention_days:g} needs about {growth_bytes / 1e9:.1f} GB more"
+    if growth_bytes > max(free_bytes - MIN_FREE_BYTES, 0):
+        return "warning", f"{detail}, but {directory} has {free_bytes / 1e9:.1f} GB free"
+    return "ok", detail
 
 
 def _check_ports(config: NodeConfig) -> Outcome:

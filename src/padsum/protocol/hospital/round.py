@@ -159,10 +159,11 @@ class HospitalRound:
         upload = Upload(self.round_id, authenticate_manifest(manifest, self._scheme, self._authenticator), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
+        expires_at = _get_expiry_time(ordered_pads)
         return [
             RecordUpdate(self.round_id, vector),
-            RecordEvent(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)),
-            Send(upload, expires_at=_get_expiry_time(ordered_pads), model=model),
+            RecordEvent(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at, expires_at)),
+            Send(upload, expires_at=expires_at, model=model),
         ]
 
     def handle_manifests(self, message: Manifests) -> list[Effect]:
@@ -256,9 +257,10 @@ class HospitalRound:
         for sender_id in sender_ids:
             del self._held_pads[sender_id]
         destruction = self._destroy_secrets()
-        self._response = Send(Response(self.round_id, payload), expires_at=_get_expiry_time(pads + self._drawn_pads))
+        key_ids, expires_at = tuple(pad.key_id for pad in pads), _get_expiry_time(pads + self._drawn_pads)
+        self._response = Send(Response(self.round_id, payload), expires_at=expires_at)
         return [
-            RecordEvent(PadsUsed(self.round_id, "response", sender_ids, tuple(pad.key_id for pad in pads), used_at)),
+            RecordEvent(PadsUsed(self.round_id, "response", sender_ids, key_ids, used_at, expires_at)),
             RecordEvent(ResponseSent(self.round_id, self.plan.plan_hash, self._participant_ids, self._signer_ids)),
             self._response,
             *destruction,
