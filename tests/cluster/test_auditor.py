@@ -118,7 +118,7 @@ def test_recorded_use_after_expiry_is_a_violation(directory, tmp_path):
 @pytest.mark.parametrize(
     ("member_name", "old", "new", "message"),
     [
-        ("events-00000000.jsonl", b'"min_participants":10', b'"min_participants":11', "differs from the file"),
+        ("events-00000000.jsonl", b'"round_id":', b'"round_id":1', "differs from the file"),
         ("manifest.json", NAME.encode(), b"hospital-4", "not signed by the key"),
         ("manifest.json", NAME.encode(), b"hospital-40", "rosters do not list"),
         ("manifest.json", b'"format_version": 1', b'"format_version": 2', "format_version=2"),

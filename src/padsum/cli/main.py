@@ -41,6 +41,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("restore", "maintenance:restore_log", "Operate"),
     ("prune", "maintenance:prune_aggregates", "Operate"),
     ("restart", "maintenance:restart_coordinators", "Operate"),
+    ("cluster-version", "cluster_version:show_cluster_version", "Operate"),
     ("handover", "maintenance:hand_over_leadership", "Operate"),
     ("move-coordinator", "servers:move_coordinator", "Operate"),
     ("move-key-server", "servers:move_key_server", "Operate"),
@@ -55,6 +56,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("bench", "bench:run_scenario", "Measure"),
     ("bench-machines", "bench:machines_app", "Measure"),
     ("verify", "verify:verify_promises", "Measure"),
+    ("export-record", "verify:export_record", "Measure"),
     ("leakage", "leakage:measure_leakage", "Measure"),
 )
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from padsum.aggregator.links import CoordinatorEnd, open_coordinator_end, open_local_link
 from padsum.aggregator.service import AggregatorService
 from padsum.clock import get_monotonic_time
+from padsum.compatibility import describe_outdated_release
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath import messages
@@ -25,7 +26,7 @@ from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import truncate_text
 from padsum.transport.connection import Connection, ConnectionClosedError
 from padsum.transport.records import PROTOCOL_VERSION
-from padsum.transport.sessions import record_relayed_peer
+from padsum.transport.sessions import record_peer_cluster_version, record_relayed_peer
 from padsum.transport.tls import Address
 
 LINK_STATE_INTERVAL_S = LINK_TIMEOUT_S / 4
@@ -130,7 +131,9 @@ class HospitalConnections:
             case messages.NewerRoster(signed_roster):
                 with contextlib.suppress(ProtocolError):
                     self._offer_roster(signed_roster)
-            case messages.LinkOpened(roster_version):
+            case messages.LinkOpened(roster_version, cluster_version):
+                if aggregator.name.startswith("aggregator-"):
+                    record_peer_cluster_version(aggregator.name, cluster_version)
                 aggregator.roster_version = roster_version
                 self._send_link_state(aggregator)
             case messages.Presence(sent_at, hospital_ids, is_draining, is_degraded):
@@ -138,11 +141,16 @@ class HospitalConnections:
                 aggregator.round_trips_s.append(max(0.0, get_monotonic_time() - sent_at))
                 if hospital_ids is not None:
                     aggregator.hospital_ids = hospital_ids & self._get_roster().roster.hospital_ids
+            case messages.SessionRequested(connection_id, hospital_id, hello) if self.term is not None:
+                record_relayed_peer(name := f"hospital-{hospital_id}", PROTOCOL_VERSION, notice.certificate_expires_at)
+                record_peer_cluster_version(name, hello.cluster_version)
+                if refusal := describe_outdated_release(
+                    hello.cluster_version, self._get_roster().roster.cluster_version
+                ):
+                    aggregator.link.send(messages.Refuse(connection_id, refusal))
+                else:
+                    self.term.handle_notice(aggregator, notice)
             case _ if self.term is not None:
-                if isinstance(notice, messages.SessionRequested):
-                    record_relayed_peer(
-                        f"hospital-{notice.hospital_id}", PROTOCOL_VERSION, notice.certificate_expires_at
-                    )
                 self.term.handle_notice(aggregator, notice)
 
     async def _run_ticks(self) -> None:

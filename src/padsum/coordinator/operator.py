@@ -9,6 +9,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
@@ -37,7 +38,7 @@ from padsum.replication.stalls import run_unless_stalled
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
-from padsum.transport.sessions import get_peer_expiry_times
+from padsum.transport.sessions import get_peer_cluster_versions, get_peer_expiry_times
 
 ROSTER_INTERVAL_S = 1.0
 # Hospitals dial a coordinator that was down every 2 s. One that has connected offers its roster a round trip later.
@@ -50,6 +51,7 @@ logger = logging.getLogger(__name__)
 OperatorRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
+    | requests.GetClusterVersions
     | requests.GetLogSummary
     | requests.QueryRemainingLog
     | requests.GetLatestRoster
@@ -62,6 +64,7 @@ OperatorRequest = (
 ReadRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
+    | requests.GetClusterVersions
     | requests.GetLogSummary
     | requests.QueryRemainingLog
     | requests.GetLatestRoster
@@ -208,6 +211,8 @@ class OperatorService:
                 return await self.get_status(include_links, job_id)
             case requests.GetPeerExpiryTimes():
                 return get_peer_expiry_times()
+            case requests.GetClusterVersions():
+                return get_peer_cluster_versions() | {self._config.name: CLUSTER_VERSION}
             case requests.GetLogSummary(includes_jobs):
                 await self._replica.wait_until_running()
                 return await self._summarize_log(includes_jobs)

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from padsum.compatibility import Extensible
 from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
@@ -43,7 +44,7 @@ class PrunedError(RemoteError):
     """Only a backup can hold the requested model or aggregate."""
 
 
-class BaseRequest(msgspec.Struct, frozen=True, tag=True):
+class BaseRequest(Extensible, frozen=True, tag=True):
     pass
 
 
@@ -80,6 +81,10 @@ class GetRoster(BaseRequest, frozen=True):
     """Replies with the Roster in that log entry, or by default with the latest one."""
 
     entry_index: int | None = None
+
+
+class GetClusterVersions(BaseRequest, frozen=True):
+    """Replies, by node name, with the highest cluster version that this coordinator and its peers can read."""
 
 
 class GetLatestRoster(BaseRequest, frozen=True):

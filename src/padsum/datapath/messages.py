@@ -5,6 +5,7 @@ from typing import Annotated, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.protocol.messages import BlobPart, Hello, HospitalMessage
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import SignedRoster
@@ -95,6 +96,7 @@ class LinkOpened(_Message, frozen=True):
     """The first message on a link, which tells it from the other connections between coordinators."""
 
     roster_version: int
+    cluster_version: int = CLUSTER_VERSION  # The highest that the aggregator can read.
 
 
 class NewerRoster(_Message, frozen=True):

@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import WSMsgType, web
 from aiohttp.typedefs import Handler
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.roster_writer import RosterWriteError
 from padsum.key_server.batch_api import BatchApi
 from padsum.key_server.membership import Membership
@@ -74,7 +75,8 @@ def create_application(
         return response
 
     async def get_health(request: web.Request) -> web.Response:
-        return create_json_response(KeyServerHealth(server_name, membership.roster.version, list_warnings()))
+        health = KeyServerHealth(server_name, membership.roster.version, list_warnings(), CLUSTER_VERSION)
+        return create_json_response(health)
 
     async def get_roster(request: web.Request) -> web.Response:
         authorize_hospital(get_peer_identity(request.get_extra_info("peercert")), request.get_extra_info("ssl_object"))

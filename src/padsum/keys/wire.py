@@ -41,6 +41,7 @@ class KeyServerHealth(Struct, frozen=True, omit_defaults=True):
     name: str
     roster_version: int
     warnings: dict[str, str] = {}
+    cluster_version: int = 1  # The highest that it can read.
 
 
 # Batch calls. Bodies are msgpack.

@@ -14,7 +14,7 @@ NEUTRAL_PREVALENCE: Final = 0.5  # At it, a probability's odds are the likelihoo
 MAX_LINEAR_LOG_ODDS: Final = 20.0
 
 
-class LabelCalibration(msgspec.Struct, frozen=True):
+class LabelCalibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """probability = sigmoid(`scale` * logit + `offset`), where the share `prevalence` of the patients is positive.
 
     `thresholds` are uncalibrated logits. On the validation split, the first has a likelihood ratio of 1, and the second

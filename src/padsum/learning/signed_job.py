@@ -4,14 +4,16 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.compatibility import Extensible
 from padsum.learning.job import JobSpec, remove_schedule
+from padsum.legacy.statements import upgrade_statement
 from padsum.protocol.costs import JobId
 from padsum.protocol.operators import OperatorSignature, OperatorSigner
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
-class JobStatement(msgspec.Struct, frozen=True):
+class JobStatement(Extensible, frozen=True):
     """`parameter_digest` is that of the initial parameters, or empty for a job that started unsigned."""
 
     job_id: JobId
@@ -22,7 +24,7 @@ class JobStatement(msgspec.Struct, frozen=True):
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
 
 
-class SignedJob(msgspec.Struct, frozen=True):
+class SignedJob(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`content` is an encoded JobStatement, so that a signature stays valid when JobSpec gains a field.
 
     `signature` is None only in a simulation.
@@ -38,10 +40,13 @@ class SignedJob(msgspec.Struct, frozen=True):
             raise ValueError(f"the job statement is malformed: {error}") from error
 
     def decode_statement(self) -> JobStatement:
-        return msgspec.msgpack.decode(self.content, type=JobStatement)
+        try:
+            return msgspec.msgpack.decode(self.content, type=JobStatement)
+        except msgspec.ValidationError:
+            return msgspec.msgpack.decode(upgrade_statement(self.content), type=JobStatement)
 
 
-class JobDescription(msgspec.Struct, frozen=True):
+class JobDescription(Extensible, frozen=True):
     """What a site needs to show and approve a job before it gets any model. Only `signed_job` is signed.
 
     `statistic_key` is empty unless the job's next round releases that feature statistic.

@@ -10,7 +10,7 @@ import numpy as np
 MAX_BITMAP_BYTES = 2**17
 
 
-class IdSet(msgspec.Struct, frozen=True, dict=True, eq=False):
+class IdSet(msgspec.Struct, frozen=True, dict=True, eq=False, forbid_unknown_fields=True):
     """Bit i of the little-endian `bitmap` stands for the ID i. It reads, and compares, as the sorted tuple of IDs."""
 
     bitmap: Annotated[bytes, msgspec.Meta(max_length=MAX_BITMAP_BYTES)]

@@ -16,7 +16,7 @@ from padsum.masking.striped import StripedScheme
 from padsum.masking.task import Task
 
 
-class Layout(msgspec.Struct, frozen=True, dict=True):
+class Layout(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     """Who uploads, who holds pads, and which links they use.
 
     `striped` uses `spare_count`, `skip_limit` and `skips` (contributor -> holders whose links it should not use).

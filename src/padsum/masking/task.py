@@ -12,14 +12,14 @@ IntegerVector = NDArray[np.integer[Any]]
 MIN_THREADED_VALUE_COUNT = 500_000
 
 
-class Width(msgspec.Struct, frozen=True):
+class Width(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Mask modulo a prime of at least `min_prime`, and correct up to `wrap_capacity` wrapped sums per block."""
 
     min_prime: int
     wrap_capacity: int
 
 
-class Task(msgspec.Struct, frozen=True):
+class Task(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The next round sums vectors of `length` integers in [-bound, bound].
 
     A contribution stays usable across model versions for as long as `task_id` is the same or recurs. The leader may

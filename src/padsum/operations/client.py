@@ -32,7 +32,7 @@ from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationSt
 from padsum.replication.records import LogPosition
 from padsum.storage import create_directory, write_durably
 from padsum.transport.proxy import use_proxy
-from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
+from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RemoteError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import apply_roster
 from padsum.transport.tls import Identity, create_client_context
 
@@ -169,7 +169,11 @@ class OperatorClient:
             return False
         self._requested_version, previous = version, dict(self.coordinators)
         with contextlib.suppress(PadsumError, OSError):
-            latest = await self.coordinators[key].call(requests.GetLatestRoster(), SignedRoster, STATUS_TIMEOUT_S)
+            try:
+                latest = await self.coordinators[key].call(requests.GetLatestRoster(), SignedRoster, STATUS_TIMEOUT_S)
+            except RemoteError as error:
+                warnings.warn(f"cannot read roster version={version}: {error}", stacklevel=1)
+                raise
             if check_successor(self.signed_roster, latest, self.config.authority_public_key):
                 self._apply_roster(latest)
                 check_bundle_owner(self.config.bundle_directory)

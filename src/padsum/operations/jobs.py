@@ -113,7 +113,8 @@ async def update_job(
     if not (schedule_keys and has_settings(progress, job)):
         progress = await _sign_revision(client, progress, job, report_warning, review_unsigned)
     if schedule_keys:
-        for warning in await client.call_leader(ScheduleJob(progress.job_id, **schedule_keys), list[str]):
+        request = replace(ScheduleJob(progress.job_id), **schedule_keys)
+        for warning in await client.call_leader(request, list[str]):
             report_warning(warning)
     return progress
 

@@ -7,6 +7,7 @@ import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.federation import Federation, check_new_federation
 from padsum.config.key_devices import add_sae_names, confirm_key_ages
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
@@ -85,7 +86,7 @@ def _write_bundles(transaction: Transaction, authority: Authority) -> None:
         Member(index, f"coordinator-{index}", keys_by_name[f"coordinator-{index}"].public.signing_key)
         for index in range(len(federation.coordinators))
     )
-    roster = Roster(federation.name, 1, hospitals, coordinators, len(hospitals))
+    roster = Roster(federation.name, 1, hospitals, coordinators, len(hospitals), cluster_version=CLUSTER_VERSION)
     for hospital_id, spec in enumerate(federation.hospitals):
         roster = add_sae_names(roster, hospital_id, spec.key_devices)
     roster = update_endpoints(roster, federation, range(len(federation.aggregators)))

@@ -69,6 +69,7 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
         hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
         coordinators=tuple(member for member in kept.coordinators if member.name in coordinator_names),
         next_hospital_id=max(kept.next_hospital_id, other.next_hospital_id),
+        cluster_version=max(kept.cluster_version, other.cluster_version),
         revoked_keys=tuple(sorted(digests)),
         revoked_etcd_serials=tuple(sorted(serials)),
         endpoints=tuple(endpoints),

@@ -158,18 +158,27 @@ def notify_former_key_servers(directory: Path, name: str) -> None:
             asyncio.run(post_roster(config, endpoint.former_addresses))
 
 
-async def _post_roster(config: OperatorConfig, address: Address, signed_roster: SignedRoster) -> str | None:
-    """Return why the key server at `address` has not confirmed the roster, or None."""
+async def call_key_server(config: OperatorConfig, address: Address, path: str, message: object = None) -> bytes:
+    """Post `message`, or without one get `path`. Return the reply's body, or raise PadsumError."""
     connector = create_connector(address, create_client_context(config.credentials, check_hostname=True))
-    url, timeout = f"https://{address}{ROSTER_PATH}", aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
+    method, timeout = "GET" if message is None else "POST", aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
     try:
         async with (
-            aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
-            session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True),
+            aiohttp.ClientSession(connector=connector, timeout=timeout, raise_for_status=True) as session,
+            session.request(method, f"https://{address}{path}", json=msgspec.to_builtins(message)) as response,
         ):
-            return None
+            return await response.read()
     except (aiohttp.ClientError, OSError) as error:
-        return str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+        raise PadsumError(str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s") from None
+
+
+async def _post_roster(config: OperatorConfig, address: Address, signed_roster: SignedRoster) -> str | None:
+    """Return why the key server at `address` has not confirmed the roster, or None."""
+    try:
+        await call_key_server(config, address, ROSTER_PATH, signed_roster)
+    except PadsumError as error:
+        return str(error)
+    return None
 
 
 async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:

@@ -21,7 +21,7 @@ NODE_BYTES = 32
 _EMPTY_NODE = bytes(NODE_BYTES)
 
 
-class MemberAssignment(msgspec.Struct, frozen=True, array_like=True):
+class MemberAssignment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """`nonce_proof` has the siblings from the leaf upwards. The member draws no pad for `skipped_ids`."""
 
     nonce_proof: bytes

@@ -56,7 +56,7 @@ class SplitCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return min(self.unlisted_cost + sum(self.listed_costs.get(key, 0.0) for key in hospital_ids), self.total_cost)
 
 
-class SiteCosts(msgspec.Struct, frozen=True, array_like=True):
+class SiteCosts(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """One site's part of a JobCosts. `listed_ids` are those of its hospital IDs that a closed round lists."""
 
     state: CostState = "open"

@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal, cast
 import msgspec
 from msgspec.structs import replace
 
+from padsum.compatibility import Extensible
 from padsum.legacy.entries import upgrade_body
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.masking.id_sets import Ids
@@ -203,7 +204,7 @@ Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RosterChanged | R
 _decode_body = msgspec.msgpack.Decoder(Body).decode
 
 
-class Entry(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
+class Entry(Extensible, frozen=True, dict=True):
     """`index` counts from 1. The signature is by `coordinator_id`, over the entry with an empty signature.
 
     The hash and the signature cover the body as its writer has encoded it, so a change of a body type alters neither.
@@ -237,7 +238,7 @@ class Entry(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         return compute_digest(encode_canonically(self))
 
 
-class ModelVersion(msgspec.Struct, frozen=True):
+class ModelVersion(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`round_id` is the version that users see. A job change keeps it and raises `entry_index`."""
 
     round_id: int = 0

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
 from padsum.protocol.costs import JobCosts, JobId, SiteCosts
@@ -185,6 +186,7 @@ class Hello(BaseMessage, frozen=True):
     former_hospital_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FORMER_ID_COUNT)] = ()
     abstention: Abstention | None = None
     costs_digest: Digest = b""
+    cluster_version: int = CLUSTER_VERSION  # The highest that it can read.
 
 
 class RosterOffer(BaseMessage, frozen=True):

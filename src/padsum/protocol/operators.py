@@ -22,7 +22,7 @@ READ_ONLY_UNIT = "read-only"
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 
 
-class OperatorSignature(msgspec.Struct, frozen=True):
+class OperatorSignature(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Both fields are DER."""
 
     certificate: bytes

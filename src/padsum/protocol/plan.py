@@ -6,6 +6,7 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.compatibility import Extensible
 from padsum.masking.checksum import ChecksumContext
 from padsum.masking.layout import Layout, count_key_bytes, get_pad_bytes
 from padsum.masking.policy import Policy
@@ -15,7 +16,7 @@ from padsum.protocol.releases import get_release_quorum
 from padsum.protocol.signing import compute_digest, encode_canonically
 
 
-class RoundPlan(msgspec.Struct, frozen=True, dict=True):
+class RoundPlan(Extensible, frozen=True, dict=True):
     """Everything that the members of a round must agree on. Their MACs cover its hash.
 
     `encoding` is the model's description of the step and the noise. `nonce_root` commits to one boot nonce per member,

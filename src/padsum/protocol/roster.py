@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from padsum.compatibility import CLUSTER_VERSION, Extensible, describe_outdated_release
 from padsum.legacy import roster as legacy
 from padsum.protocol.authorities import AuthorityRecord, count_replacements, get_version_range, verify_succession
 from padsum.protocol.errors import ProtocolError
@@ -52,7 +53,7 @@ class SaeName(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     peer_ids: tuple[int, ...] = ()
 
 
-class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
+class Roster(Extensible, frozen=True, dict=True):
     """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
 
     `revoked_keys` holds digests of TLS keys and of operators' names, and only grows.
@@ -77,6 +78,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True)
     inherited_keys: tuple["IssuedKey", ...] = ()
     # See `encode_renewals`.
     renewals: bytes = b""
+    # Once this is committed, nodes may write the fields of that version. It never falls.
+    cluster_version: int = 1
 
     def read_renewals(self) -> dict[str, tuple[bytes, ...]]:
         """Call this only on a verified roster."""
@@ -161,8 +164,13 @@ class RosterStatement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     removals: tuple[tuple[str, int], ...]
 
 
+class _RosterHeader(msgspec.Struct, frozen=True):
+    cluster_version: int = 1
+
+
 class _FormatHeader(msgspec.Struct):
     format_version: int
+    roster: _RosterHeader = _RosterHeader()
 
 
 class SignedRoster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
@@ -180,8 +188,10 @@ class SignedRoster(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
 
     @cached_property
     def statement(self) -> RosterStatement:
-        content, version = self.content, msgspec.msgpack.decode(self.content, type=_FormatHeader).format_version
-        if version in legacy.FORMAT_VERSIONS:
+        content, header = self.content, msgspec.msgpack.decode(self.content, type=_FormatHeader)
+        if problem := describe_outdated_release(CLUSTER_VERSION, header.roster.cluster_version):
+            raise ValueError(f"roster: {problem}")
+        if (version := header.format_version) in legacy.FORMAT_VERSIONS:
             content = legacy.upgrade_content(content)
         elif version != ROSTER_FORMAT_VERSION:
             raise ValueError(f"roster: format_version={version} is not supported; expected {ROSTER_FORMAT_VERSION}")
@@ -295,6 +305,8 @@ def iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Iterat
     old, new = earlier.roster, later.roster
     if old.authorities != new.authorities[: len(old.authorities)]:
         yield "a change of the authority"
+    if new.cluster_version < old.cluster_version:
+        yield f"cluster_version={old.cluster_version}"
     yield from (f"the removal of hospital-{key}" for key in sorted(old.removed_ids & new.hospital_ids))
     if new.next_hospital_id < old.next_hospital_id:
         yield f"the addition of hospital-{new.next_hospital_id}"

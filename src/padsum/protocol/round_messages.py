@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.compatibility import Extensible
 from padsum.masking.id_sets import IdSet
 from padsum.masking.scheme import Groups
 from padsum.protocol.assignments import MemberAssignment
@@ -17,7 +18,7 @@ Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 PeerIds = Annotated[tuple[Annotated[int, msgspec.Meta(ge=0, le=65535)], ...], msgspec.Meta(max_length=65535)]
 
 
-class BaseMessage(msgspec.Struct, frozen=True, tag=True):
+class BaseMessage(Extensible, frozen=True, tag=True):
     pass
 
 
@@ -27,7 +28,7 @@ class Open(BaseMessage, frozen=True):
     is_pipelined: bool = False
 
 
-class Manifest(msgspec.Struct, frozen=True, array_like=True):
+class Manifest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The pads that a contributor drew, in the order of the scheme's recipients.
 
     `tags` has one tag per pad. `macs` has one MAC per holder, on that holder's part.

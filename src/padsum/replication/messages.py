@@ -3,8 +3,9 @@
 from enum import IntEnum
 from typing import Annotated, Any, Generic, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
+from padsum.compatibility import Extensible
 from padsum.replication.records import Ballot, EntryT, LogPosition, LogRecord
 
 MAX_FETCHED_RECORD_COUNT = 512
@@ -18,7 +19,7 @@ RecoveryBasis = Literal["quorum", "forced"]
 Incarnation = tuple[str, int]
 
 
-class Request(Struct, frozen=True, tag=True):
+class Request(Extensible, frozen=True, tag=True):
     pass
 
 
@@ -296,7 +297,7 @@ class Heartbeat(Request, frozen=True):
     released_indexes: dict[str, int]
     status: ReplicaStatus
     # By replica ID: the location with the highest `move_count` that the sender has heard of, including its own.
-    locations: dict[int, Location] = {}
+    locations: dict[int, Location] = field(default_factory=dict)
 
 
 class Append(Request, Generic[EntryT], frozen=True):

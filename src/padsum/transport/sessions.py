@@ -22,6 +22,7 @@ _revoked_etcd_serials: set[str] = set()
 _open_sessions: WeakSet["Session"] = WeakSet()
 _expiry_times: dict[str, datetime] = {}
 _protocol_versions: dict[str, int] = {}
+_cluster_versions: dict[str, int] = {}
 
 
 class Session(ssl.SSLObject):
@@ -121,3 +122,12 @@ def record_peer_protocol_version(peer_name: str, protocol_version: int) -> None:
 def get_peer_protocol_versions() -> dict[str, int]:
     """Return, by common name, the protocol version in each peer's latest connection."""
     return dict(_protocol_versions)
+
+
+def record_peer_cluster_version(peer_name: str, cluster_version: int) -> None:
+    _cluster_versions[peer_name] = cluster_version
+
+
+def get_peer_cluster_versions() -> dict[str, int]:
+    """Return, by common name, the highest cluster version that each hospital and aggregator can read."""
+    return dict(_cluster_versions)

@@ -9,6 +9,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from padsum.compatibility import describe_outdated_release
 from padsum.coordinator.monitoring.recent_rounds import MIN_JUDGED_ROUND_COUNT
 from padsum.coordinator.status import HospitalStatus
 from padsum.learning.job import MAX_EPSILON
@@ -21,7 +22,7 @@ from padsum.protocol.weights import can_afford_limit
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 from padsum.transport.records import PROTOCOL_VERSION
-from padsum.transport.sessions import get_peer_protocol_versions
+from padsum.transport.sessions import get_peer_cluster_versions, get_peer_protocol_versions
 
 MIN_TABLE_EPSILON = 0.005
 EPSILON_TABLE_LENGTH = 128
@@ -39,10 +40,16 @@ def describe_hospitals(
     hospitals = (
         _describe_hospital(members[key], leader, job, job_state, key in live_ids, now) for key in sorted(hospital_ids)
     )
-    versions = get_peer_protocol_versions()
-    return tuple(
-        add_release(item, versions.get(f"hospital-{item.hospital_id}", PROTOCOL_VERSION)) for item in hospitals
-    )
+    versions, cluster_versions = get_peer_protocol_versions(), get_peer_cluster_versions()
+    committed_version = leader.sessions.roster.cluster_version
+
+    def add_versions(item: HospitalStatus) -> HospitalStatus:
+        name = f"hospital-{item.hospital_id}"
+        if problem := describe_outdated_release(cluster_versions.get(name, committed_version), committed_version):
+            return replace(item, state="outdated", problem=problem)
+        return add_release(item, versions.get(name, PROTOCOL_VERSION))
+
+    return tuple(map(add_versions, hospitals))
 
 
 def merge_hospitals(cohorts: Iterable[Iterable[HospitalStatus]]) -> tuple[HospitalStatus, ...]:
