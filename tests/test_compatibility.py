@@ -16,8 +16,8 @@ from padsum.protocol.log import Body, Entry, LogState
 from padsum.protocol.messages import CoordinatorMessage, HospitalMessage, decode_hospital_message, encode_message
 from padsum.protocol.roster import RosterStatement, check_successor, sign_roster
 
-# Reports on key and budget, from which a reader only plans or warns.
-ADVISORY_TYPE_NAMES = {"BudgetReport", "BufferDemand", "BufferDemands", "DrawSummary", "KeyProblem"}
+# Reports on key, budget and punctuality, from which a reader only plans or warns.
+ADVISORY_TYPE_NAMES = {"BudgetReport", "BufferDemand", "BufferDemands", "DrawSummary", "JobStanding", "KeyProblem"}
 
 
 def collect_structs(type_info, structs):
