@@ -23,6 +23,25 @@ left the bias, and hid more intervals as too wide. Bumps of half the height, wit
 Cells count only the intervals that a report shows, and have standard errors of 0.006 to 0.03. The reliability diagram's intervals covered 0.98 or more. With scores resampled from a model of the real X-rays, 160 drawn reports all covered the AUPRC.
 No test in the suite has enough jobs to tell 0.93 from 0.95.
 
+### Scores that saturate
+
+`benchmarks/evaluation_coverage.py` has 32 features, whose normalization bounds the logits more tightly. There the AUPRC was too high by 0.05 to 0.12, in training and evaluation jobs alike, and its intervals covered 0.67 to 0.9.
+Each class's probit curve had a prior that is a line in the logit. A monotone map of the scores changes no AUPRC, but bends both curves, and each line then follows another part of the bend.
+
+Both curves now share a warp of five wide bumps. Tried on 416 sums; cells are the bias and the coverage, for 40 hospitals with one label at 20%:
+
+| Fit | Bias | Coverage | Share shown |
+|---|---|---|---|
+| No warp | 0.068 | 0.85 | 1 |
+| A warp with deviation 0.3, drawn from Laplace's approximation | 0.029 | 0.98 | 0.23 |
+| The same with 0.7 | 0.013 | 0.98 | 0.02 |
+| Its value, with the radius of the fit without a warp | 0.029 | 0.90 | 1 |
+| **0.3, drawn linearly in the probits, with bumps of half the height** | 0.031 | 0.95 | 0.73 |
+
+On 444 sums from new seeds of both benchmarks, reports showed 265 AUPRCs before, and 39 of their intervals missed; now they show 176, and 8 miss. So the price is a third fewer figures.
+Where a report rarely shows one, as with 14 labels, those that it shows are the extreme ones: 3 of 5 missed, among 70 labels. The reliability diagram uses the same fit, and its coverage was not measured again.
+Test: `test_auprc_holds_for_scores_that_saturate`, which gave 0.53 for a true 0.67.
+
 ## A site's own intervals
 
 `padsum report MODEL --data` had never been measured, and was far worse. A bootstrap cannot draw an error that the sample lacks, so twelve positives without a miss gave a sensitivity of 1 to 1.

@@ -122,3 +122,19 @@ def test_area_under_the_roc_curve_is_the_printed_auc(separation):
         false_rates, true_rates = np.transpose([(0, 0), *reversed(metrics.roc)])
         area = np.diff(false_rates) @ (true_rates[:-1] + true_rates[1:]) / 2
         assert area == pytest.approx(metrics.estimates["auc"].value, abs=0.003)
+
+
+def test_auprc_holds_for_scores_that_saturate():
+    """The head's logits are bounded, like these. The sums state the usual noise, but have none."""
+    logits, labels = draw_patients(np.random.default_rng(0), 100_000, 0.2, 1.6)
+    logits = 3 * np.tanh(logits - 1.3)
+
+    def build_sum(thresholds):
+        values = 120 * build_final_values(expit(logits), labels, np.ones(len(labels)), 3, thresholds)
+        return FinalSum(1, 120, values.astype("<f4").tobytes(), 0.9)
+
+    validation = build_sum(CALIBRATION_THRESHOLDS[None])
+    final = FinalEvaluation(1, 1, validation, build_sum(choose_test_thresholds(validation)))
+    (metrics,), (calibration,) = compute_federated_metrics(final, [0.2]), fit_calibration(final)
+    expected = compute_true_values(logits[:, 0], labels[:, 0], calibration, 0.2)["auprc"]
+    assert metrics.estimates["auprc"].value == pytest.approx(expected, abs=0.04)

@@ -28,7 +28,8 @@ _PSEUDO_PATIENT_COUNT: Final = 3
 _TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
 _BUMP_DEVIATION: Final = 0.2
 # At a low prevalence the AUPRC depends on the negatives' far tail, which a smooth curve only extrapolates.
-_RATIO_BUMP_DEVIATION: Final = 0.1
+_RATIO_BUMP_DEVIATION: Final = 0.05
+_RATIO_WARP_DEVIATION: Final = 0.3
 _AUPRC_MARGIN: Final = 1.15
 _GRID: Final = np.linspace(0, 1, 10_001)
 
@@ -120,7 +121,7 @@ def _analyze_curves(
     margin = _TAIL_MARGIN * (edges[-1] - edges[0])
     bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
     base_curves, counts = SmoothCurves(curves, thresholds, _BUMP_DEVIATION).get_mode(), curves.effective_counts
-    smooth_curves = SmoothCurves(curves, thresholds, _RATIO_BUMP_DEVIATION)
+    smooth_curves = SmoothCurves(curves, thresholds, _RATIO_BUMP_DEVIATION, warp_deviation=_RATIO_WARP_DEVIATION)
     analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration, is_exact=False)
     values = analysis.compute_linear_values(merge_thresholds(curves.shares, thresholds), prevalence)
     radii = _compute_linear_radii(analysis, curves, base_curves, thresholds, prevalence)
