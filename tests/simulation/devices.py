@@ -6,7 +6,6 @@ import uuid
 from collections import defaultdict
 from types import SimpleNamespace
 
-import aiohttp
 import msgspec
 
 from padsum.config.keys import KeyDevice, KeySettings
@@ -113,10 +112,8 @@ def patch_key_client(patch, generator):
     async def do_nothing():
         pass
 
-    session = SimpleNamespace(closed=False, close=do_nothing)
     seen_ids = SimpleNamespace(admit_keys=lambda *_: asyncio.to_thread(lambda: True))
-    patch.setattr(aiohttp, "ClientSession", lambda *_, **options: session)
-    patch.setattr(endpoint, "create_connector", lambda *_, **options: None)
+    patch.setattr(endpoint, "HttpPool", lambda *_: SimpleNamespace(close=lambda: None))
     patch.setattr(endpoint, "find_proxy", lambda _: None)
     patch.setattr(client, "Endpoint", DeviceEndpoint)
     patch.setattr(client, "DeviceContexts", lambda _: SimpleNamespace(get_context=lambda _: None))

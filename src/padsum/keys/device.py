@@ -4,6 +4,7 @@ import asyncio
 import copy
 import itertools
 from collections.abc import Callable, Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
@@ -26,6 +27,7 @@ from padsum.keys.health import MIN_BIAS_TEST_BYTES
 from padsum.keys.request_limits import RequestLimits
 from padsum.keys.wire import MIN_KEY_BYTES, zero_buffer, zero_buffers
 from padsum.protocol.key_messages import BufferDemand, KeyProblemCause
+from padsum.tasks import gather_results
 
 Message = TypeVar("Message")
 
@@ -48,6 +50,8 @@ RATE_LIMIT_TIMEOUT_S = 60.0
 COPY_ARRIVAL_TIMEOUT_S = 5.0
 # What one key may add to a reply beside its base64 text: its ID, white space and the vendor's extensions.
 _OVERHEAD_BYTES_PER_KEY = 1024
+# Those that RFC 3986 allows in a path segment, less "+", which some servers decode as a space.
+_PATH_SEGMENT_CHARACTERS = "@:!$&'()*,;="
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 _encode = msgspec.json.Encoder().encode
@@ -61,8 +65,9 @@ class DrawnKeys(NamedTuple):
     key_id_texts: list[str]
 
 
+@lru_cache(maxsize=16384)
 def get_call_path(sae_id: str, call: str) -> str:
-    return f"{STANDARD_PREFIX}/{quote(sae_id, safe='')}/{call}"
+    return f"{STANDARD_PREFIX}/{quote(sae_id, _PATH_SEGMENT_CHARACTERS)}/{call}"
 
 
 def choose_key_bytes(status: DeviceStatus, demand: BufferDemand) -> int:
@@ -128,7 +133,7 @@ class DeviceApi:
             while len(keys) < key_count:
                 starts = range(len(keys), key_count, limits.max_key_per_request)[:concurrency]
                 numbers = [min(key_count - start, limits.max_key_per_request) for start in starts]
-                replies = await asyncio.gather(*(self._draw_once(peer_id, each, key_bytes, limits) for each in numbers))
+                replies = await gather_results([self._draw_once(peer_id, each, key_bytes, limits) for each in numbers])
                 keys += itertools.chain.from_iterable(replies)
                 if not all(replies):
                     break
@@ -150,11 +155,11 @@ class DeviceApi:
         keys: list[Key] = []
         try:
             for start in range(0, len(batches), self.concurrency):
-                replies = await asyncio.gather(
-                    *(
+                replies = await gather_results(
+                    [
                         self._fetch_once(peer_id, batch, limits, offered_at + COPY_ARRIVAL_TIMEOUT_S)
                         for batch in batches[start : start + self.concurrency]
-                    )
+                    ]
                 )
                 keys += itertools.chain.from_iterable(filter(None, replies))
                 if None in replies:

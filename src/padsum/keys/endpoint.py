@@ -9,14 +9,13 @@ from collections import deque
 from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
-import aiohttp
-
 from padsum.clock import get_monotonic_time
 from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
 from padsum.system_errors import describe_error
-from padsum.transport.http_client import create_connector
+from padsum.tasks import wait_for_task
+from padsum.transport.http_pool import HttpPool
 from padsum.transport.proxy import find_proxy
 from padsum.transport.tcp_counters import read_received_bytes
 from padsum.transport.tls import Address
@@ -43,7 +42,6 @@ MAX_ERROR_BYTES = 4096
 ERROR_LOG_INTERVAL_S = 60.0
 # An idle connection is closed after this long. Firewalls and load balancers commonly drop one silently after 60 s.
 KEEPALIVE_TIMEOUT_S = 45.0
-HANDSHAKE_RESET_TEXT = "closed by the peer during the TLS handshake"
 
 
 class Reply(NamedTuple):
@@ -87,16 +85,8 @@ class Endpoint:
         self.latency_s, self._latency_sampled_at = 0.0, -math.inf
         # A device may fail to answer about one peer, so a probe without a reply moves on to the next path.
         self.probe_paths = deque([probe_path])
-        self._session = aiohttp.ClientSession(
-            f"https://{address}",
-            connector=create_connector(address, context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            headers={"Content-Type": "application/json"},
-            skip_auto_headers=("Accept-Encoding", "User-Agent"),
-            auto_decompress=False,
-            read_bufsize=1 << 20,
-        )
+        self._pool = HttpPool(address, context, KEEPALIVE_TIMEOUT_S)
+        self._is_closed = False
         self._slots = asyncio.Semaphore(MAX_CONNECTIONS)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._is_unresponsive = False
@@ -131,7 +121,7 @@ class Endpoint:
             await asyncio.sleep(delay_s)
         async with self._slots:
             now = get_monotonic_time()
-            if self._is_unresponsive or self._session.closed:
+            if self._is_unresponsive or self._is_closed:
                 self.start_probe()
                 return None
             timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now) if is_urgent else math.inf, MAX_TIMEOUT_S)
@@ -141,16 +131,16 @@ class Endpoint:
                 self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
             )
             try:
-                await asyncio.wait([task], timeout=timeout_s)
+                await wait_for_task(task, timeout_s)
                 while (
                     not task.done()
                     and (remaining_s := now + max_transfer_s - get_monotonic_time()) > 0
                     and transfer.poll_progress()
                 ):
-                    await asyncio.wait([task], timeout=min(timeout_s, remaining_s))
+                    await wait_for_task(task, min(timeout_s, remaining_s))
                 if not task.done():
                     # If this process was paused, the timer fired with the reply already in the socket buffer.
-                    await asyncio.wait([task], timeout=0.05)
+                    await wait_for_task(task, 0.05)
             except asyncio.CancelledError:
                 task.add_done_callback(_discard_reply)
                 raise
@@ -163,7 +153,7 @@ class Endpoint:
 
     def start_probe(self) -> None:
         """Open a connection in the background. Any reply ends the unresponsive state."""
-        if not self._session.closed and not is_task_running(self._probe_task):
+        if not self._is_closed and not is_task_running(self._probe_task):
             self._probe_task = self.start_task(self._probe_server())
 
     def start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
@@ -184,7 +174,8 @@ class Endpoint:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-        await self._session.close()
+        self._is_closed = True
+        self._pool.close()
 
     def _get_peak_latency(self, now: float) -> float:
         return self._peak_latency_s * float(0.5 ** ((now - self._peak_latency_time) / LATENCY_HALF_LIFE_S))
@@ -220,12 +211,12 @@ class Endpoint:
                 status, reply_body = await self._transfer_bytes(path, body, max_reply_bytes, transfer)
         except TimeoutError:
             return None
-        except (aiohttp.ClientError, OSError, ValueError) as error:
+        except (OSError, ValueError) as error:
             if sent_at < self._latency_sampled_at:
                 return None  # A later request has shown that the server works.
             # A refused or reset connection fails quickly, so it needs no circuit breaker.
             self._is_unresponsive = False
-            self._report_unreachable(_describe_failure(error))
+            self._report_unreachable(describe_error(error) if isinstance(error, OSError) else "an invalid reply")
             return None
         now = get_monotonic_time()
         self._is_unresponsive, self.is_reachable = False, True
@@ -241,17 +232,15 @@ class Endpoint:
         self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
     ) -> tuple[int, bytearray]:
         """Return the reply's status and body."""
-        method = "GET" if body is None else "POST"
-        async with self._session.request(method, path, data=body, allow_redirects=False) as response:
-            if response.connection is not None and response.connection.transport is not None:
-                transfer.set_socket(response.connection.transport.get_extra_info("socket"))
-            reply_body = await _read_body(response, max(max_reply_bytes, MAX_ERROR_BYTES))
-        if (roster_version := response.headers.get(ROSTER_VERSION_HEADER)) is not None:
+        head, reply_body = await self._pool.send_request(
+            path, body, max(max_reply_bytes, MAX_ERROR_BYTES), transfer.set_socket
+        )
+        if (roster_version := head.headers.get(ROSTER_VERSION_HEADER)) is not None:
             self.roster_version = int(roster_version)
-        if response.status == 429:
-            retry_after = response.headers.get("Retry-After", "")
+        if head.code == 429:
+            retry_after = head.headers.get("Retry-After", "")
             self._pause_path(path, float(retry_after) if retry_after.isdecimal() else 0.0)
-        return response.status, reply_body
+        return head.code, reply_body
 
     def _pause_path(self, path: str, retry_after_s: float) -> None:
         """A device that limits all paths gets about MAX_CONNECTIONS retries per MIN_RETRY_AFTER_S at most."""
@@ -259,37 +248,6 @@ class Endpoint:
         paused_count = sum(retry_at > now for retry_at in self._retry_times.values())
         min_delay_s = MIN_RETRY_AFTER_S * max(paused_count / MAX_CONNECTIONS, 1)
         self._retry_times[path] = now + min(max(retry_after_s, min_delay_s), MAX_RETRY_AFTER_S)
-
-
-class _ReplyTooLargeError(ValueError):
-    pass
-
-
-def _describe_failure(error: Exception) -> str:
-    if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__:
-        return (
-            HANDSHAKE_RESET_TEXT
-            if isinstance(error.__cause__, ConnectionResetError)
-            else describe_error(error.__cause__)
-        )
-    # The text of a parser's error can quote the reply, which may hold key.
-    return (
-        describe_error(error)
-        if isinstance(error, OSError | _ReplyTooLargeError)
-        else "no complete and valid HTTP reply"
-    )
-
-
-async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytearray:
-    """Copy the body once, into a buffer that its pads can zero."""
-    chunks = []
-    length = 0
-    while chunk := (await response.content.readchunk())[0] or await response.content.readany():
-        length += len(chunk)
-        if length > max_bytes:
-            raise _ReplyTooLargeError(f"the reply exceeds max_bytes={max_bytes}")
-        chunks.append(chunk)
-    return bytearray().join(chunks)
 
 
 def _discard_reply(task: asyncio.Task[Reply | None]) -> None:

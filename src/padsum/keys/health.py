@@ -31,8 +31,8 @@ HISTORY_SEGMENT_LENGTH = 32_768
 MIN_SEGMENT_COUNT = 8
 MIN_DEVICE_SEGMENT_COUNT = 128
 MAX_RECORDED_BATCH_COUNT = 64
-# A Bloom filter has 2^FILTER_INDEX_BITS bits.
-FILTER_INDEX_BITS = 27
+# The bits of a Bloom filter per fingerprint of those segments.
+FILTER_BITS_PER_FINGERPRINT = 32
 # A link whose key has failed is not used for this long, and is then tested again.
 QUARANTINE_S = 60.0
 
@@ -101,7 +101,8 @@ class HealthTests:
         find a period that is too short to contain a pair.
         """
         stride_bytes = SAMPLE_BYTES if self._has_device and not self._history.is_full else key_bytes
-        offsets = np.sort(np.concatenate([np.arange(0, len(data), stride_bytes), pair_offsets, window_offsets]))
+        offsets = np.concatenate([np.arange(0, len(data), stride_bytes), pair_offsets, window_offsets])
+        offsets.sort()
         is_kept = offsets % row_bytes <= row_bytes - SAMPLE_BYTES
         is_kept[1:] &= offsets[1:] != offsets[:-1]
         offsets = offsets[is_kept]
@@ -114,27 +115,27 @@ class HealthTests:
         is_stored = (data[offsets] == data[offsets + 1]) & (fingerprints & np.uint64(2**32 - 1) < threshold)
         is_stored |= offsets % stride_bytes == 0
         self._store_recorded_keys()
-        replayed_offsets = self._find_replayed_offsets(data)
+        replayed_offsets = self._find_replayed_offsets(data) if self._has_device else []
         is_repeated[is_stored] |= self._history.add_fingerprints(fingerprints[is_stored])
-        self._store_end(data)
-        return list((np.append(offsets[is_repeated], replayed_offsets) // row_bytes).tolist())
+        if self._has_device:
+            self._store_end(data)
+        return [offset // row_bytes for offset in offsets[is_repeated].tolist() + replayed_offsets]
 
-    def _find_replayed_offsets(self, data: Bytes) -> Indexes:
+    def _find_replayed_offsets(self, data: Bytes) -> list[int]:
         """A restored device may cut its key anew, so an earlier sample can be at any offset."""
-        if not self._has_device:
-            return np.empty(0, np.intp)
         words = _view_words(data).copy()
         fingerprints = self._combine_words(words[:-8], words[8:])
         short_fingerprints = self._compute_short_fingerprints(data[: SAMPLE_BYTES - 1])
-        return np.concatenate(
-            [np.flatnonzero(self._history.match_fingerprints(each)) for each in (fingerprints, short_fingerprints)]
-        )
+        return [
+            offset
+            for each in (fingerprints, short_fingerprints)
+            for offset in self._history.match_fingerprints(each).nonzero()[0].tolist()
+        ]
 
     def _store_end(self, data: Bytes) -> None:
         """A replay runs up to the end of the last delivery, so a short one holds little else."""
-        if self._has_device:
-            end = self._compute_fingerprints(data, np.array([len(data) - SAMPLE_BYTES]))
-            self._history.add_fingerprints(np.append(end, self._compute_short_fingerprints(data[-MIN_OVERLAP_BYTES:])))
+        end = self._compute_fingerprints(data, np.array([len(data) - SAMPLE_BYTES]))
+        self._history.add_fingerprints(np.append(end, self._compute_short_fingerprints(data[-MIN_OVERLAP_BYTES:])))
 
     def _compute_short_fingerprints(self, data: Bytes) -> Words:
         """Return one fingerprint for each MIN_OVERLAP_BYTES of `data`, at every offset."""
@@ -147,38 +148,24 @@ def _view_words(data: Bytes) -> Words:
     return np.ndarray(len(data) - 7, np.uint64, data.data, strides=(1,))
 
 
-class _BloomFilter:
-    """A fingerprint's four bits lie in one word, so that a look-up costs one cache miss."""
-
-    def __init__(self) -> None:
-        self._words: Words = np.zeros(2 ** (FILTER_INDEX_BITS - 6), np.uint64)
-
-    def add_fingerprints(self, fingerprints: Words) -> None:
-        np.bitwise_or.at(self._words, *self._locate_bits(fingerprints))
-
-    def match_fingerprints(self, fingerprints: Words) -> Mask:
-        indexes, masks = self._locate_bits(fingerprints)
-        is_match: Mask = self._words.take(indexes) & masks == masks
-        return is_match
-
-    @staticmethod
-    def _locate_bits(fingerprints: Words) -> tuple[Indexes, Words]:
-        """Return the word index and the mask of each fingerprint, from its high bits."""
-        values = (fingerprints >> np.uint64(64 - 24 - (FILTER_INDEX_BITS - 6))).astype(np.intp)
-        return values >> 24, _TWO_BIT_MASKS.take(values & 4095) | _TWO_BIT_MASKS.take(values >> 12 & 4095)
-
-
 class _FingerprintHistory:
-    """Sorted segments, of which only the last one grows. They stay in memory, since they derive from pads."""
+    """Segments of fingerprints. They stay in memory, since they derive from pads.
+
+    Bloom filters spare nearly all new fingerprints the search of the segments. A fingerprint's four bits lie in one
+    word, so that a look-up costs one cache miss.
+    """
 
     def __init__(self, retention_s: float) -> None:
         self._retention_s = retention_s
         self._min_segment_count = MIN_DEVICE_SEGMENT_COUNT if retention_s else MIN_SEGMENT_COUNT
-        # With the time of each one's last fingerprint.
+        # Sorted, and with the time of each one's last fingerprint.
         self._full_segments: deque[tuple[Words, float]] = deque()
-        self._last_segment: Words = np.empty(0, np.uint64)
-        # With devices only. The last filter covers the latest `_filtered_count` full segments, and the other the rest.
-        self._filters = deque([_BloomFilter()] if retention_s else [], maxlen=2)
+        # The next segment, unsorted.
+        self._recent_bytes = bytearray()
+        # The last filter covers that and the latest `_filtered_count` full segments, and the other the rest.
+        word_count = self._min_segment_count * HISTORY_SEGMENT_LENGTH * FILTER_BITS_PER_FINGERPRINT // 64
+        self._index_bits = (word_count - 1).bit_length()
+        self._filters: deque[Words] = deque([np.zeros(2**self._index_bits, np.uint64)], maxlen=2)
         self._filtered_count = 0
 
     @property
@@ -188,36 +175,46 @@ class _FingerprintHistory:
         return len(segments) >= count and segments[-count][1] > get_monotonic_time() - self._retention_s
 
     def match_fingerprints(self, fingerprints: Words) -> Mask:
-        """Return which fingerprints are present. The filters spare nearly all others the search."""
-        is_present = np.full(len(fingerprints), not self._filters)
-        for bloom_filter in self._filters:
-            is_present |= bloom_filter.match_fingerprints(fingerprints)
+        """Return which fingerprints are present."""
+        return self._search_segments(fingerprints, *self._locate_bits(fingerprints))
+
+    def add_fingerprints(self, fingerprints: Words) -> Mask:
+        """Return which fingerprints were present. Those are kept for as long as new ones."""
+        indexes, masks = self._locate_bits(fingerprints)
+        is_present = self._search_segments(fingerprints, indexes, masks)
+        np.bitwise_or.at(self._filters[-1], indexes, masks)
+        self._recent_bytes += fingerprints.tobytes()
+        if len(self._recent_bytes) >= HISTORY_SEGMENT_LENGTH * fingerprints.itemsize:
+            self._close_segment()
+        return is_present
+
+    def _locate_bits(self, fingerprints: Words) -> tuple[Indexes, Words]:
+        """Return the word index and the mask of each fingerprint, from its high bits."""
+        values = (fingerprints >> 64 - 24 - self._index_bits).view(np.int64)
+        return values >> 24, _TWO_BIT_MASKS.take(values & 4095) | _TWO_BIT_MASKS.take(values >> 12 & 4095)
+
+    def _search_segments(self, fingerprints: Words, indexes: Indexes, masks: Words) -> Mask:
+        is_present: Mask = self._filters[0].take(indexes) & masks == masks
+        if len(self._filters) > 1:
+            is_present |= self._filters[1].take(indexes) & masks == masks
         if len(candidates := fingerprints[is_present]):
-            is_found = np.zeros(len(candidates), np.bool_)
-            for segment in filter(len, (self._last_segment, *(item for item, _ in self._full_segments))):
+            recent = np.frombuffer(self._recent_bytes, np.uint64)
+            is_found = np.isin(candidates, recent[np.isin(recent, candidates, kind="sort")], kind="sort")
+            for segment, _ in self._full_segments:
                 is_found |= segment.take(segment.searchsorted(candidates), mode="clip") == candidates
             is_present[is_present.nonzero()] = is_found
         return is_present
 
-    def add_fingerprints(self, fingerprints: Words) -> Mask:
-        """Return which fingerprints were present. Those are kept for as long as new ones."""
-        ordered, inverse = np.unique(fingerprints, return_inverse=True)
-        is_present = self.match_fingerprints(ordered)
-        if self._filters:
-            self._filters[-1].add_fingerprints(ordered)
-        self._last_segment = np.insert(self._last_segment, self._last_segment.searchsorted(ordered), ordered)
-        if len(self._last_segment) >= HISTORY_SEGMENT_LENGTH:
-            segments, now = self._full_segments, get_monotonic_time()
-            segments.append((self._last_segment, now))
-            self._last_segment = np.empty(0, np.uint64)
-            while len(segments) > self._min_segment_count and segments[0][1] <= now - self._retention_s:
-                segments.popleft()
-            self._filtered_count += 1
-            if self._filters and self._filtered_count >= len(segments):
-                self._filters.append(_BloomFilter())
-                self._filtered_count = 0
-        result: Mask = is_present[inverse]
-        return result
+    def _close_segment(self) -> None:
+        segments, now = self._full_segments, get_monotonic_time()
+        segments.append((np.sort(np.frombuffer(self._recent_bytes, np.uint64)), now))
+        self._recent_bytes = bytearray()
+        while len(segments) > self._min_segment_count and segments[0][1] <= now - self._retention_s:
+            segments.popleft()
+        self._filtered_count += 1
+        if self._filtered_count >= len(segments):
+            self._filters.append(np.zeros(2**self._index_bits, np.uint64))
+            self._filtered_count = 0
 
 
 def find_pad_failure(material: memoryview) -> str | None:

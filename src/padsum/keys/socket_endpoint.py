@@ -18,6 +18,9 @@ from padsum.keys.wire import (
     SOCKET_TRAILER,
     get_max_reply_bytes,
 )
+from padsum.system_errors import describe_error
+from padsum.transport.http_client import create_connector
+from padsum.transport.http_pool import HANDSHAKE_RESET_TEXT
 from padsum.transport.tls import Address
 
 _MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + get_max_reply_bytes(MAX_BATCH_LINKS)
@@ -29,8 +32,19 @@ class SocketEndpoint(Endpoint):
 
     def __init__(self, name: str, address: Address, context: ssl.SSLContext) -> None:
         super().__init__(name, address, context, HEALTH_PATH)
+        self._session = aiohttp.ClientSession(
+            f"https://{address}",
+            connector=create_connector(address, context, limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            read_bufsize=1 << 20,
+        )
         # With the time of their last use, the most recent one last.
         self._idle_sockets: list[tuple[aiohttp.ClientWebSocketResponse, float]] = []
+
+    async def close(self) -> None:
+        await super().close()
+        await self._session.close()
 
     async def _transfer_bytes(
         self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
@@ -54,6 +68,15 @@ class SocketEndpoint(Endpoint):
         except aiohttp.WSServerHandshakeError as error:
             raise ConnectionError(
                 f"{SOCKET_PATH} returned status={error.status}: the server is standard-only or of an older release"
+            ) from None
+        except aiohttp.ClientConnectorError as error:
+            cause = error.__cause__ or error
+            raise ConnectionError(
+                HANDSHAKE_RESET_TEXT if isinstance(cause, ConnectionResetError) else describe_error(cause)
+            ) from None
+        except aiohttp.ClientError as error:
+            raise ConnectionError(
+                describe_error(error) if isinstance(error, OSError) else "no complete and valid HTTP reply"
             ) from None
         return await self._send_call(socket, request, transfer)
 
