@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, TypeVar
 
 from padsum.errors import PadsumError
@@ -24,15 +26,16 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:
     return False
 
 
+def _wake_waiter(waiter: asyncio.Future[None], _: object = None) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
+
+
 async def wait_for_task(task: asyncio.Task[Any], timeout_s: float) -> None:
     """Return once `task` is done, or after `timeout_s`. This is `asyncio.wait` for one task, at a third of its cost."""
     loop = asyncio.get_running_loop()
     waiter = loop.create_future()
-
-    def wake_waiter(_: object = None) -> None:
-        if not waiter.done():
-            waiter.set_result(None)
-
+    wake_waiter = partial(_wake_waiter, waiter)
     timer = loop.call_later(timeout_s, wake_waiter)
     task.add_done_callback(wake_waiter)
     try:
@@ -61,6 +64,41 @@ def unwrap_task_errors() -> Iterator[None]:
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
         raise error from None
+
+
+class Alarm:
+    """Lets one task sleep until a deadline that others move forward, without waking it for each move."""
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self._clock = clock
+        self._deadline = math.inf
+        self._waiter: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+
+    def advance_deadline(self, deadline: float) -> None:
+        """End the current `wait`, or else the next one, at `deadline` at the latest."""
+        if deadline < self._deadline:
+            self._deadline = deadline
+            self._start_timer()
+
+    async def wait(self, deadline: float) -> None:
+        self._deadline = min(self._deadline, deadline)
+        self._waiter = asyncio.get_running_loop().create_future()
+        self._start_timer()
+        try:
+            await self._waiter
+        finally:
+            self._deadline, self._waiter = math.inf, None
+            self._start_timer()
+
+    def _start_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if (waiter := self._waiter) is not None and self._deadline < math.inf:
+            # A timer's resolution is 1 ms, and it may fire that much early.
+            delay_s = max(self._deadline + 0.001 - self._clock(), 0.0)
+            self._timer = waiter.get_loop().call_later(delay_s, _wake_waiter, waiter)
 
 
 class Notifier:

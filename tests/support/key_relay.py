@@ -104,6 +104,7 @@ async def relay(monkeypatch):
         monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + relay.elapsed_s)
     for module, name in (
         (client, "POLL_INTERVAL_S"),
+        (standard, "IDLE_POLL_INTERVAL_S"),
         (client, "REPORT_INTERVAL_S"),
         (device_module, "COPY_ARRIVAL_TIMEOUT_S"),
         (device_module, "FIRST_RETRY_DELAY_S"),

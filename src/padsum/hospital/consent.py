@@ -1,6 +1,5 @@
 """Applies the administrator's decisions. They come from files in the bundle, which no message can change."""
 
-import contextlib
 import hashlib
 import logging
 from functools import lru_cache
@@ -65,6 +64,9 @@ class ConsentMonitor:
         self.problem = ""
         self.revision = 0  # Counts the changes of the decisions and settings.
         self._bundle_directory = bundle_directory
+        # Each masked message checks these files several times, and joining a path costs as much as its system call.
+        names = CONFIG_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME
+        self._paths = {name: bundle_directory / name for name in names}
         self._consent: Consent
         # Of each group, some file has existed and must go on existing.
         self._required_groups: list[tuple[str, ...]] = []
@@ -108,8 +110,10 @@ class ConsentMonitor:
     def _read_file_versions(self) -> dict[str, tuple[int, int, int]]:
         """Return those of the files that exist, by name."""
         versions = {}
-        for name in (CONFIG_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME):
-            with contextlib.suppress(OSError):
-                status = (self._bundle_directory / name).stat()
-                versions[name] = status.st_ino, status.st_ctime_ns, status.st_size
+        for name, path in self._paths.items():
+            try:
+                status = path.stat()
+            except OSError:
+                continue
+            versions[name] = status.st_ino, status.st_ctime_ns, status.st_size
         return versions

@@ -77,16 +77,30 @@ def read_totals(data_directory: Path) -> SentTotals:
 
 def append_record(data_directory: Path, record: SentRecord) -> None:
     """The record is durable after the next `sync_records`."""
-    with open(data_directory / SENT_LOG_FILE_NAME, "a+b") as file:
-        size_bytes = file.tell()
-        is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
-        elements = msgspec.to_builtins(record)
-        file.write(b"\n" * is_torn + msgspec.json.encode([*elements, compute_checksum(elements, msgspec.json)]) + b"\n")
+    elements = msgspec.to_builtins(record)
+    line = msgspec.json.encode([*elements, compute_checksum(elements, msgspec.json)]) + b"\n"
+    descriptor = _open_log(data_directory)
+    try:
+        size_bytes = os.lseek(descriptor, 0, os.SEEK_END)
+        if size_bytes and os.pread(descriptor, 1, size_bytes - 1) != b"\n":
+            line = b"\n" + line
+        while line:
+            line = line[os.write(descriptor, line) :]
+    finally:
+        os.close(descriptor)
+
+
+def _open_log(data_directory: Path) -> int:
+    """A file object would double the system calls of the five uses in each round."""
+    return os.open(f"{data_directory}/{SENT_LOG_FILE_NAME}", os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o666)
 
 
 def sync_records(data_directory: Path, includes_directory: bool) -> None:
-    with open(data_directory / SENT_LOG_FILE_NAME, "ab") as file:
-        os.fdatasync(file.fileno())
+    descriptor = _open_log(data_directory)
+    try:
+        os.fdatasync(descriptor)
+    finally:
+        os.close(descriptor)
     if includes_directory:
         sync_directory(data_directory)
 

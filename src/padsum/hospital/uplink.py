@@ -82,6 +82,7 @@ class Uplink:
         self._splitter = MessageSplitter()
         self._dialer = Dialer(context, connect, self._serve_channel, tasks)
         self._peers: dict[str, tuple[Identity, Address]] = {}
+        self._dialed_names: set[str] | None = None
         self._channels: dict[str, Channel] = {}
         # The route and the leader that the session has been told.
         self._name: str | None = None
@@ -103,6 +104,7 @@ class Uplink:
 
     def set_addresses(self, addresses: Mapping[Identity, Address], hospital_count: int) -> None:
         self._peers = {str(peer): (peer, address) for peer, address in addresses.items()}
+        self._dialed_names = None
         self._routes.set_names(self._peers, hospital_count, get_monotonic_time())
 
     def list_connections(self) -> tuple[CoordinatorConnection, ...]:
@@ -239,7 +241,9 @@ class Uplink:
     def _follow_route(self) -> None:
         routes = self._routes
         routes.poll(get_monotonic_time())
-        self._dialer.set_peers(dict(self._peers[name] for name in sorted(routes.dialed_names)))
+        if routes.dialed_names != self._dialed_names:
+            self._dialed_names = routes.dialed_names
+            self._dialer.set_peers(dict(self._peers[name] for name in sorted(routes.dialed_names)))
         name, beacon = routes.current_name, routes.beacon
         if self._name is not None and name != self._name:
             # No message of the old session can arrive in a later one, and its queued bytes are dropped.

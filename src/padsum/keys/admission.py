@@ -91,11 +91,8 @@ class KeyAdmission:
 
     async def _record_ids(self, peer: DevicePeer, call: DeliveryCall, blocks: list[Block]) -> bool:
         key_ids = b"".join([block.key_ids for block in blocks])
-        # A small store, or a backlog, is moved in many blocks in a row.
-        has_backlog = peer.link.received_offers or peer.backlog_started_at is not None or peer.timer.has_small_store
-        is_urgent = bool(has_backlog) or peer.timer.is_filling(get_monotonic_time())
         try:
-            are_new = await self._seen_ids.admit_keys(peer.peer_id, key_ids, is_urgent)
+            are_new = await self._seen_ids.admit_keys(peer.peer_id, key_ids, peer.is_busy(get_monotonic_time()))
         except (OSError, SeenKeyIdsFullError) as error:
             self._problems.report_problem(KeyProblemCause.STORAGE, getattr(error, "strerror", None) or str(error))
             self.can_record_ids = False

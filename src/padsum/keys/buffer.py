@@ -1,5 +1,6 @@
 """Device key that waits in memory for a round. Every operation that returns key removes it from the buffer."""
 
+import math
 from bisect import insort
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -43,9 +44,12 @@ class KeyBuffer:
 
     def __init__(self) -> None:
         self._blocks: list[Block] = []
+        # No block was requested earlier.
+        self._min_requested_at = math.inf
 
     def add_block(self, block: Block) -> None:
         insort(self._blocks, block, key=lambda each: each.first_index)
+        self._min_requested_at = min(self._min_requested_at, block.requested_at)
 
     def take_range(self, first_index: int, end_index: int) -> list[Block]:
         """Remove and return the keys that are present in [first_index, end_index)."""
@@ -81,19 +85,28 @@ class KeyBuffer:
 
     def destroy_older(self, min_requested_at: float) -> int:
         """Destroy the blocks that were requested before `min_requested_at`, and return their size in bytes."""
-        old_blocks = [block for block in self._blocks if block.requested_at < min_requested_at]
-        if not old_blocks:
+        if min_requested_at <= self._min_requested_at:
             return 0
+        old_blocks = [block for block in self._blocks if block.requested_at < min_requested_at]
         self._blocks = [block for block in self._blocks if block.requested_at >= min_requested_at]
+        self._min_requested_at = min((block.requested_at for block in self._blocks), default=math.inf)
         destroy_blocks(old_blocks)
         return sum(len(block.material) for block in old_blocks)
 
     def find_first_index(self, min_requested_at: float, default: int) -> int:
-        return next((block.first_index for block in self._blocks if block.requested_at >= min_requested_at), default)
+        for block in self._blocks:
+            if block.requested_at >= min_requested_at:
+                return block.first_index
+        return default
 
     def count_bytes(self, first_index: int, end_index: int, min_requested_at: float) -> int:
-        return sum(
-            max(min(end_index, block.end_index) - max(first_index, block.first_index), 0) * block.key_bytes
-            for block in self._blocks
-            if block.requested_at >= min_requested_at
-        )
+        size_bytes = 0
+        for block in self._blocks:
+            if block.requested_at < min_requested_at:
+                continue
+            if first_index <= block.first_index and block.end_index <= end_index:
+                size_bytes += len(block.material)
+            else:
+                key_count = min(end_index, block.end_index) - max(first_index, block.first_index)
+                size_bytes += max(key_count, 0) * block.key_bytes
+        return size_bytes

@@ -63,6 +63,11 @@ class DevicePeer:
     def key_bytes(self) -> int:
         return 0 if self.status is None else choose_key_bytes(self.status, self.demand)
 
+    def is_busy(self, now: float) -> bool:
+        """Return whether the link moves key in quick succession: into an empty buffer, or out of a small store."""
+        has_backlog = self.link.received_offers or self.backlog_started_at is not None or self.timer.has_small_store
+        return bool(has_backlog) or self.timer.is_filling(now)
+
     def get_overhead_bytes(self, pad_bytes: int) -> int:
         """Return a bound on what a pad takes beside its size: see `get_drawn_bytes`, and the rest of its last key."""
         return self.link.get_drawn_bytes(pad_bytes) - pad_bytes + self.key_bytes

@@ -26,6 +26,8 @@ from padsum.keys.totals import KeyTotals
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import KeyProblemCause
 
+# The period of the background work and the messages of a link that is not busy.
+IDLE_POLL_INTERVAL_S = 0.4
 # A link without a pad counts as failed once a refill has got no key, or an offer no receipt, for this long.
 SUPPLY_TIMEOUT_S = 5.0
 # A process that was paused gets its draw limit for no more than this time.
@@ -53,6 +55,8 @@ class StandardSource:
         self.endpoint = endpoint
         # Whether a link is filling an empty buffer, for which rounds may be waiting.
         self.is_filling = False
+        # The links that the last `start_due_tasks` has looked at.
+        self.polled_peers: list[DevicePeer] = []
         self._hospital_id = hospital_id
         self._problems = endpoint.problems
         self._api = DeviceApi(endpoint, {})
@@ -60,6 +64,7 @@ class StandardSource:
         self._demand = demand
         self._totals = totals
         self._peers: dict[int, DevicePeer] = {}
+        self._busy_peers: list[DevicePeer] = []
         self._admission = KeyAdmission(device, self._peers, self._problems, health_tests, seen_ids, guard)
         self._refiller = Refiller(endpoint, device, self._api, self._admission, totals)
         self._generating_count = 0
@@ -82,6 +87,7 @@ class StandardSource:
             if peer_id not in self._peers:
                 link = BufferedLink(self._hospital_id, peer_id, self._device.remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
                 self._peers[peer_id] = DevicePeer(peer_id, link, self._demand)
+        self._busy_peers = list(self._peers.values())
         if sae_ids:
             self.endpoint.probe_paths = deque(get_call_path(sae_id, "status") for sae_id in sae_ids.values())
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
@@ -158,23 +164,32 @@ class StandardSource:
         return outgoing_bytes < peer.demand.min_pad_bytes + peer.get_overhead_bytes(peer.demand.min_pad_bytes)
 
     def start_due_tasks(self) -> None:
+        """Most links have work only every few seconds, so only the busy ones are looked at in each call."""
         now = get_monotonic_time()
+        is_complete = now >= self._polled_at + 0.9 * IDLE_POLL_INTERVAL_S
+        peers = list(self._peers.values()) if is_complete else self._busy_peers
+        if not (is_complete or peers):
+            self.polled_peers = peers
+            return
         is_usable = self._admission.check_device(self._demand.min_lifetime_s, now)
-        self._report_undeclared_pools(now)
-        self._wake_idle_links(now)
-        for peer in self._peers.values():
+        if is_complete:
+            self._report_undeclared_pools(now)
+            self._wake_idle_links(now)
+        for peer in peers:
             self._update_link(peer, is_usable, now)
-        self.is_filling = any(peer.timer.is_filling(now) for peer in self._peers.values())
-        elapsed_s, self._polled_at = min(now - self._polled_at, MAX_POLL_GAP_S), now
-        share_draw_limit(self._peers.values(), self._device.draw_limit_bytes_per_s or math.inf, elapsed_s, now)
+        if is_complete:
+            elapsed_s, self._polled_at = min(now - self._polled_at, MAX_POLL_GAP_S), now
+            share_draw_limit(peers, self._device.draw_limit_bytes_per_s or math.inf, elapsed_s, now)
         # The emptiest buffer gets the first turn at a shared pool.
-        due_peers = [peer for peer in self._peers.values() if self._is_refill_due(peer, now)]
+        due_peers = [peer for peer in peers if self._is_refill_due(peer, now)]
         for peer in sorted(due_peers, key=lambda peer: peer.get_fill_fraction(now)):
             refill = self._refiller.drain_pool if self._is_drain_due(peer, now) else self._refiller.refill_buffer
             peer.draw_task, peer.refill_started_at = self.endpoint.start_task(refill(peer)), now
+        self.polled_peers, self._busy_peers = peers, [peer for peer in peers if peer.is_busy(now)]
+        self.is_filling = any(peer.timer.is_filling(now) for peer in self._busy_peers)
 
     def start_session(self) -> None:
-        now = get_monotonic_time()
+        now, self._busy_peers = get_monotonic_time(), list(self._peers.values())
         for peer in self._peers.values():
             peer.link.start_session(now)
             peer.timer.restart_ramp(now)

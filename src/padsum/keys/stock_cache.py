@@ -10,6 +10,7 @@ from padsum.clock import get_monotonic_time
 from padsum.keys.endpoint import MAX_TIMEOUT_S, Endpoint
 from padsum.keys.source import Stock
 from padsum.scheduling.slow_links import SLOW_LATENCY_S
+from padsum.tasks import wait_for_task
 
 PeerIds = tuple[int, ...]
 
@@ -60,7 +61,7 @@ class StockCache:
             self._reads[peer_ids] = _Read(now, task)
         if self._endpoint.latency_s <= SLOW_LATENCY_S:
             read = self._reads[peer_ids]
-            await asyncio.wait([read.task], timeout=max(read.requested_at + SLOW_LATENCY_S - now, 0))
+            await wait_for_task(read.task, max(read.requested_at + SLOW_LATENCY_S - now, 0))
         sample = self._samples.get(peer_ids)
         if sample is None or sample.stock is None or sample.requested_at < now - MAX_SAMPLE_AGE_S:
             return None

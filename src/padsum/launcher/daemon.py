@@ -28,6 +28,7 @@ from padsum.config.toml import read_table
 from padsum.config.trust import install_trust
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.audit_retention import delete_old_audit_files
+from padsum.launcher.event_loop import DaemonLoop
 from padsum.launcher.exit_timer import ExitTimer
 from padsum.launcher.logs import configure_logging
 from padsum.operations.installed_certificates import present_certificates
@@ -86,7 +87,7 @@ def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]],
     os.umask(0o077)
     # A core dump would write pads and unmasked updates to disk.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    uvloop.run(_serve_until_signal(serve))
+    uvloop.run(_serve_until_signal(serve), loop_factory=DaemonLoop)
 
 
 def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:

@@ -13,7 +13,7 @@ from padsum.system_errors import describe_error
 from padsum.transport.candidates import dial_candidates
 from padsum.transport.framing import FrameParser, FramingError
 from padsum.transport.proxy import find_proxy, open_tunnel
-from padsum.transport.records import CHUNK_BYTES, HEADER
+from padsum.transport.records import CHUNK_BYTES, HEADER, Record, RecordKind, build_record
 from padsum.transport.resolver import resolve_address
 from padsum.transport.send_queue import SendCheck, SendQueue
 from padsum.transport.sessions import record_peer_protocol_version
@@ -25,6 +25,8 @@ MAX_FRAME_BYTES = 2**30
 # The limit on queued bytes, in addition to twice the largest frame so far.
 MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
+# TLS makes a record of each part of a write. Up to this size, joining the parts costs less than a second record.
+MAX_JOINED_BYTES = 2**14
 CONNECT_TIMEOUT_S = 10.0
 SILENCE_CHECK_COUNT = 6
 # Some builds of Python for Linux lack the constant.
@@ -116,6 +118,9 @@ class Connection(asyncio.Protocol):
         if self._queue.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
             self.abort(f"more than {limit_bytes} bytes are unsent")
             return
+        if not (self._queue.has_frames or self._is_writing_paused or check) and len(frame) <= CHUNK_BYTES:
+            self._write_record(build_record(RecordKind.FRAME, 0, frame))
+            return
         self.allow_backlog(len(frame))
         self._queue.queue_frame(frame, is_urgent, check, stream)
         self._write_records()
@@ -199,7 +204,14 @@ class Connection(asyncio.Protocol):
         while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
             if (record := self._queue.pop_record()) is None:
                 return
-            _traffic_bytes[0] += sum(map(len, record))
+            self._write_record(record)
+
+    def _write_record(self, record: Record) -> None:
+        header, payload = record
+        _traffic_bytes[0] += len(header) + len(payload)
+        if self._tls_socket is not None and len(payload) <= MAX_JOINED_BYTES:
+            self._transport.write(header + payload)
+        else:
             self._transport.writelines(record)
 
     def _refuse_frame(self, reason: str) -> None:

@@ -35,6 +35,10 @@ class SendQueue:
         self._turn_bytes = 0
         self._free_slots = list(range(_URGENT_SLOT + 1, SLOT_COUNT))
 
+    @property
+    def has_frames(self) -> bool:
+        return bool(self._urgent_frames or self._groups)
+
     def queue_frame(
         self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
     ) -> None:

@@ -29,10 +29,11 @@ from padsum.scheduling.settings import RoundSettings
 
 # The leader's budget for heartbeats, and again for stock reports.
 MAX_MESSAGES_PER_S = 400
-# A stock report costs requests to the key devices.
-MIN_REPORT_INTERVAL_S = 0.4
+# A stock report costs requests to the key servers. Key that it shows later is not lost, but serves a later round.
+MIN_REPORT_INTERVAL_S = 0.8
 # A hospital that is silent for this long has failed, whatever has been measured. Large rosters scale it up.
 MIN_SILENCE_LIMIT_S = 3.2
+SILENCE_LIMIT_HEARTBEAT_COUNT = 8
 
 
 class KeyLifetimes(NamedTuple):
@@ -102,9 +103,9 @@ class Sessions:
         intervals_s = {job.interval_s for job in state.jobs.values() if job.is_running} or {None}
         interval_s = min(settings.interval_s if item is None else item for item in intervals_s)
         straggler_timeout_s = replace(settings, interval_s=interval_s).straggler_timeout_s
-        self.max_silence_s = MIN_SILENCE_LIMIT_S * max(budget_s / MIN_REPORT_INTERVAL_S, 1)
+        self.max_silence_s = max(SILENCE_LIMIT_HEARTBEAT_COUNT * budget_s, MIN_SILENCE_LIMIT_S)
         # Paced rounds wait for `straggler_timeout_s` anyway, so they need to notice a silence no sooner.
-        paced_s = MIN_REPORT_INTERVAL_S * min(straggler_timeout_s / MIN_SILENCE_LIMIT_S, 1)
+        paced_s = min(straggler_timeout_s, MIN_SILENCE_LIMIT_S) / SILENCE_LIMIT_HEARTBEAT_COUNT
         self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
         self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, straggler_timeout_s / 2)
         return SessionIntervals(self.report_interval_s, self.heartbeat_interval_s)
