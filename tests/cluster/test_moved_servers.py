@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from tests.support.cluster import run_padsum, start_cluster
-from tests.support.servers import copy_authority, start_bundle, wait_for_voters
+from tests.support.servers import copy_authority, start_bundle, wait_for_exit, wait_for_voters
 from tests.support.waiting import wait_until
 
 
@@ -15,11 +15,6 @@ def cluster(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         cluster.authority_directory = copy_authority(cluster)
         yield cluster
-
-
-def wait_for_exit(node):
-    wait_until(lambda: not node.is_running, f"{node.log_path.stem} exits")
-    return node.exit_code
 
 
 def move_server(cluster, role, node_id, *options):

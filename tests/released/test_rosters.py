@@ -23,7 +23,13 @@ def test_roster_keeps_its_fields_and_verifies_after_it_is_sent_and_stored_again(
         fields = json.loads(msgspec.json.encode(signed.statement))
         assert fields["format_version"] == stored["roster"].pop("format_version")
         defaults = {"revoked_keys": [], "revoked_etcd_serials": [], "endpoints": [], "hub_ids": None, "sae_names": []}
-        defaults |= {"authorities": [], "inherited_keys": [], "renewals": "", "cluster_version": 1}
+        defaults |= {
+            "authorities": [],
+            "inherited_keys": [],
+            "renewals": "",
+            "coordinator_counts": [],
+            "cluster_version": 1,
+        }
         for endpoint in fields["roster"]["endpoints"]:
             assert (endpoint.pop("move_count"), endpoint.pop("first_hospital_id")) == (0, 0)
         assert fields["roster"] == defaults | stored["roster"]

@@ -126,7 +126,7 @@ async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(clu
     assert cluster.get_blob_path(stopped_id, lost_entry.body.aggregate_digest).exists()
 
 
-async def test_restart_recovers_without_replica_that_is_gone(cluster):
+async def test_restart_recovers_without_replica_that_is_gone(cluster, set_witnesses):
     await cluster.wait_until_healthy()
     a, b, c = await cluster.save_rounds(1)
     await cluster.stop(c)
@@ -139,6 +139,8 @@ async def test_restart_recovers_without_replica_that_is_gone(cluster):
     await cluster.stop()
     restore_disk()
     cluster.start(a, b)
+    await cluster.wait_for_reason("or for the hospitals")
+    set_witnesses(None)
     await cluster.assert_no_loss()
 
     await cluster.stop(a)

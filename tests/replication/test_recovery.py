@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.replication.machine.ordering import select_source
-from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery, get_majority
+from padsum.replication.machine.quorum import get_majority
+from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery
 from padsum.replication.messages import LocalState, Report
 from padsum.replication.records import Ballot, LogPosition
 

@@ -175,6 +175,11 @@ def find_refusal(simulation, request):
     return refusals[0]
 
 
+def require_wait_for_hospitals(machines):
+    for own in (machine.replica_machine.view.own for machine in machines):
+        assert own.generation is None and "or for the hospitals" in own.waiting_for
+
+
 @pytest.mark.parametrize("is_restarted", [True, False])
 def test_replica_that_missed_a_recovery_answers_no_operator_with_one_old_disk(is_restarted):
     def run_faults(disks):
@@ -191,7 +196,10 @@ def test_replica_that_missed_a_recovery_answers_no_operator_with_one_old_disk(is
         simulation.network.partitions.clear()
         disks.mount_disk(third, old_disk)
         disks.start_machines([absent, third], 25)
-        assert "to compare the coordinators' log" in find_refusal(simulation, GetRounds(1))
+        if is_restarted:
+            require_wait_for_hospitals([absent, third])
+        else:
+            assert "to compare the coordinators' log" in find_refusal(simulation, GetRounds(1))
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
@@ -205,7 +213,7 @@ def test_each_advice_ends_the_wait_of_a_restart_without_a_coordinator(remedy):
         disks.wait(10)
         disks.stop_machines(others)
         disks.start_machines(others, 15)
-        assert find_refusal(simulation, GetRounds(1))
+        require_wait_for_hospitals(others)
         if remedy == "recovery":
             disks.recover_log()
         quorum_size = len(simulation.hospitals) - simulation.policy.min_participants + 1
@@ -307,7 +315,8 @@ def test_running_replica_of_a_forgotten_generation_joins_a_lower_one():
         disks.stop_machines(others)
         for machine, files in zip(others, old_disks, strict=True):
             disks.mount_disk(machine, files)
-        disks.start_machines(others, 15)
+        quorum_size = len(simulation.hospitals) - simulation.policy.min_participants + 1
+        disks.start_machines(others + simulation.hospitals[:quorum_size], 15)
         generation_number = find_leader(simulation).replica_machine.view.own.generation_number
         assert generation_number < cut_off.replica_machine.view.own.generation_number
         simulation.network.partitions.clear()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from padsum.config.nodes import NodeConfig, list_listen_addresses, load_node_config
 from padsum.launcher.cluster import build_node_command
+from tests.support.waiting import wait_until
 
 
 def copy_authority(cluster):
@@ -27,9 +28,14 @@ def start_bundle(cluster, name):
     return config
 
 
+def wait_for_exit(node):
+    wait_until(lambda: not node.is_running, f"{node.log_path.stem} exits")
+    return node.exit_code
+
+
 def wait_for_voters(cluster, count):
     def has_voters(status):
         states = [replica.state for replica in status.replication.replicas]
-        return sorted(states) == ["follower"] * (count - 1) + ["leader"]
+        return sorted(states) == ["follower"] * (count - 1) + ["leader"] and not status.replication.is_resizing
 
     return cluster.wait_for_status(has_voters, f"{count} coordinators vote")

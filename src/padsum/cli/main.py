@@ -45,6 +45,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("handover", "maintenance:hand_over_leadership", "Operate"),
     ("move-coordinator", "servers:move_coordinator", "Operate"),
     ("move-key-server", "servers:move_key_server", "Operate"),
+    ("resize-coordinators", "servers:resize_coordinators", "Operate"),
     ("recover", "maintenance:recover_log", "Operate"),
     # Use the model
     ("job", "job:app", "Use the model"),

@@ -95,7 +95,7 @@ def add_member(
             print(f"Its lifetime privacy budget includes what the hospital IDs {list(former_ids)} have spent.")
         if is_key_server:
             print("It takes over a share of the links, which supply no key until it runs.")
-        _print_fingerprints(config, spec.request)
+        print_fingerprints(config, spec.request)
         if not offline:
             publish_members(directory)
 
@@ -120,7 +120,7 @@ def add_operator(
     with run_addition(authority):
         config = find_addition(authority, spec) or membership.add_operator(authority, spec)
         print(f"Added {config.name}. Its bundle is {directory / config.name}.")
-        _print_fingerprints(config, request_path)
+        print_fingerprints(config, request_path)
         try:
             if not offline:
                 publish_members(directory)
@@ -182,7 +182,7 @@ def replace_key(
     config = membership.replace_key(authority, member, request_path)
     print(f"Replaced the key of {config.name} in roster version {config.roster.version}.")
     print(f"Its bundle is {directory / config.name}. A daemon must restart with it.")
-    _print_fingerprints(config, request_path)
+    print_fingerprints(config, request_path)
     if not offline:
         publish_members(directory)
     if request_path is not None:
@@ -215,7 +215,7 @@ def list_members(directory: FederationArgument) -> None:
         print(f"{endpoint.name} at {endpoint.address}")
 
 
-def _print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:
+def print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:
     from padsum.operations.enrolment import read_request
     from padsum.operations.joining import get_authority_fingerprint
 

@@ -1,4 +1,4 @@
-"""`padsum move-coordinator` and `move-key-server`."""
+"""`padsum move-coordinator`, `move-key-server` and `resize-coordinators`."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from padsum.cli.arguments import FederationArgument
-from padsum.cli.member import OfflineOption, publish_members
-from padsum.errors import ConfigError
+from padsum.cli.member import OfflineOption, print_fingerprints, publish_members
+from padsum.errors import ConfigError, PadsumError
 
 if TYPE_CHECKING:
     from padsum.transport.tls import Address, Role
@@ -36,6 +36,66 @@ def move_key_server(
     else:
         notify_former_key_servers(directory, name)
         print("Its links supply no key until it runs. The old machine stops by itself. No other node needs a change.")
+
+
+def resize_coordinators(
+    directory: FederationArgument,
+    count: Annotated[int, typer.Argument(metavar="COUNT", help="3 or 5.")],
+    addresses: Annotated[
+        list[str] | None,
+        typer.Option("--address", metavar="HOST:PORT", help="Of coordinators 3 and 4. Default: free loopback ports."),
+    ] = None,
+    request_paths: Annotated[
+        list[Path] | None,
+        typer.Option("--request", help="Theirs, from `padsum certificate request`. Default: generate the keys here."),
+    ] = None,
+) -> None:
+    """At the authority: add coordinators 3 and 4, or retire them, while jobs run. It is safe to repeat."""
+    from padsum.config.federation import CoordinatorSpec
+    from padsum.operations import resizing
+    from padsum.operations.authority import load_authority
+    from padsum.operations.rosters import require_latest_copy
+
+    if count not in (resizing.MIN_COUNT, resizing.MAX_COUNT):
+        raise ConfigError(f"COUNT={count}: expected 3 or 5")
+    for option, values in (("--address", addresses), ("--request", request_paths)):
+        if values and (count, len(values)) != (resizing.MAX_COUNT, 2):
+            raise ConfigError(f"{option} must be given twice, for coordinators 3 and 4, and only with COUNT=5")
+    specs = [
+        CoordinatorSpec(
+            address=_parse_address(addresses[index]) if addresses else None,
+            request=request_paths[index].absolute() if request_paths else None,
+        )
+        for index in range(2)
+    ]
+    require_latest_copy(authority := load_authority(directory), has_offline_option=False)
+    if count == resizing.MIN_COUNT:
+        resizing.request_three_coordinators(authority)
+        publish_members(directory)
+        if problem := _wait_for_count(directory, count, resizing.CHANGE_TIMEOUT_S):
+            raise PadsumError(f"{problem}; it continues by itself, and a repetition of this command completes it")
+        previous = authority.read_roster()
+        resizing.retire_coordinators(authority)
+        if authority.read_roster() != previous:
+            publish_members(directory)
+        print("The federation has 3 coordinators. Any others have revoked keys, and their data/ may be deleted.")
+        return
+    for config, spec in zip(resizing.request_five_coordinators(authority, specs), specs, strict=False):
+        print(f"Added {config.name}. Its bundle is {directory / config.name}.")
+        print_fingerprints(config, spec.request)
+    publish_members(directory)
+    if problem := _wait_for_count(directory, count, 0.0):
+        print(f"Start {directory / 'coordinator-3'} and {directory / 'coordinator-4'}, unless they run: {problem}.")
+        print("It completes by itself once all five have the log. Until then, `padsum status` warns of it.")
+    else:
+        print("The federation has 5 coordinators.")
+
+
+def _wait_for_count(directory: Path, count: int, timeout_s: float) -> str | None:
+    from padsum.api.calls import call_coordinators
+    from padsum.operations.resizing import wait_for_count
+
+    return call_coordinators(directory, lambda client: wait_for_count(client, count, print, timeout_s))
 
 
 def _parse_address(text: str) -> "Address":

@@ -19,25 +19,32 @@ def _choose_address(configured: Address | None, endpoint: Endpoint) -> Address:
 
 
 def get_coordinator_addresses(config: DialingConfig, roster: Roster) -> dict[int, Address]:
-    """Return the addresses of node.toml, each replaced by the roster's if the coordinator has moved away from it."""
-    addresses = dict(config.coordinator_addresses)
-    for endpoint in roster.list_endpoints("coordinator"):
-        if endpoint.node_id in addresses:
-            addresses[endpoint.node_id] = _choose_address(addresses[endpoint.node_id], endpoint)
-    return addresses
+    """Return the addresses of node.toml, after the roster's moves, additions and retirements of coordinators."""
+    configured, is_resized = config.coordinator_addresses, bool(roster.coordinator_counts)
+    endpoints = {endpoint.node_id: endpoint for endpoint in roster.list_endpoints("coordinator")}
+    return {
+        key: _choose_address(configured.get(key), endpoints[key]) if key in endpoints else configured[key]
+        for key in (endpoints if is_resized else configured)
+    }
 
 
 class CoordinatorList(Struct, frozen=True):
-    """What replication needs of a roster. `addresses` are those that this coordinator dials."""
+    """What replication needs of a roster. `addresses` are those that this coordinator dials.
+
+    `count` is the number of replicas that the roster asks for, and `initial_count` that of an empty log.
+    """
 
     roster_version: int
     addresses: dict[int, Address]
     endpoints: dict[int, Endpoint]
+    initial_count: int
+    count: int
 
 
 def build_coordinator_list(config: CoordinatorConfig, roster: Roster) -> CoordinatorList:
     endpoints = {endpoint.node_id: endpoint for endpoint in roster.list_endpoints("coordinator")}
-    return CoordinatorList(roster.version, get_coordinator_addresses(config, roster), endpoints)
+    counts = roster.coordinator_counts or (len(config.peers),)
+    return CoordinatorList(roster.version, get_coordinator_addresses(config, roster), endpoints, counts[0], counts[-1])
 
 
 def get_aggregator_addresses(roster: Roster) -> dict[int, Address]:

@@ -119,7 +119,8 @@ class Coordinator:
                 if is_link_opening(await connection.peek()):
                     await self.hospitals.serve_aggregator(connection)
             case "coordinator":
-                if peer.node_id in self.replica.peer_addresses and is_link_opening(await connection.peek()):
+                # An old disk learns of added coordinators from the roster that they send over a link.
+                if str(peer) != self._config.name and is_link_opening(await connection.peek()):
                     await self.hospitals.serve_aggregator(connection)
                 else:
                     await self.replica.serve_peer(connection, self.peer_handlers)

@@ -21,6 +21,7 @@ from padsum.coordinator.round_log import RoundLogFormat
 from padsum.coordinator.scheduler_replication import ReplicateSchedulerState, SchedulerStateReplicator
 from padsum.coordinator.staleness import StalenessCheck
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
+from padsum.errors import ConfigError
 from padsum.events import Observer
 from padsum.protocol import log
 from padsum.protocol.log import Body, Entry, LogState
@@ -29,7 +30,7 @@ from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.context import RETRY_INTERVAL_S
-from padsum.replication.machine.effects import ControlEntry, ProposeVoters
+from padsum.replication.machine.effects import ControlEntry, ProposeReplicas, ProposeVoters
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import FetchBlob, FetchRecords, Lineage, ReplicationStatus
 from padsum.replication.pruning import release_shared_blobs
@@ -151,6 +152,7 @@ class RoundReplica(Replica[Entry, LogState]):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(super().run())
                 tasks.create_task(self._wait_for_restart())
+                tasks.create_task(self._wait_for_retirement())
                 tasks.create_task(self._drain_rounds())
                 tasks.create_task(self._compare_witnesses())
                 tasks.create_task(self.memory.run())
@@ -224,7 +226,7 @@ class RoundReplica(Replica[Entry, LogState]):
 
     async def wait_for_exclusions(self, member_ids: set[int]) -> None:
         """Wait until no peer outside `member_ids` is a voter. A restart of the others would need that peer."""
-        if removed_ids := self._peers.by_id.keys() - member_ids:
+        if removed_ids := self._machine.view.replica_ids - member_ids:
             await self._polled.wait_until(
                 lambda: removed_ids <= set(self._store.snapshots[0].excluded_ids), RESTART_TIMEOUT_S
             )
@@ -272,6 +274,8 @@ class RoundReplica(Replica[Entry, LogState]):
     def _create_control_entry(self, request: ControlEntry, term: int, state: LogState) -> Entry:
         if isinstance(request, ProposeVoters):
             return self._create_entry(log.VotersChanged(request.excluded_ids), term, state)
+        if isinstance(request, ProposeReplicas):
+            return self._create_entry(log.ReplicasChanged(request.replica_counts), term, state)
         if (generation := request.recovery) is None:
             return self._create_entry(log.TermStarted(), term, state)
         body = log.LogRecovered(generation.id_floor, is_forced=True)
@@ -281,6 +285,15 @@ class RoundReplica(Replica[Entry, LogState]):
         if (roster := self.get_roster()) is not self._followed_roster:
             self._followed_roster = roster
             self._peers.set_coordinators(build_coordinator_list(self._config, roster))
+
+    def _get_replica_counts(self, state: LogState) -> tuple[int, ...]:
+        return state.replica_counts or (self._peers.coordinators.initial_count,)
+
+    def _get_target_count(self) -> int:
+        return counts[-1] if (counts := self._get_committed_counts()) else self._peers.coordinators.initial_count
+
+    def _get_committed_counts(self) -> tuple[int, ...]:
+        return () if (committed := self.state.signed_roster) is None else committed.roster.coordinator_counts
 
     def _get_lineage(self) -> Lineage:
         # A follower only lags, and a leader is vetoed only once it has confirmed its term.
@@ -297,7 +310,9 @@ class RoundReplica(Replica[Entry, LogState]):
         )
 
     async def _collect_evidence(self, since: float) -> Evidence:
-        return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
+        evidence = await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
+        later_counts = self.get_roster().coordinator_counts[max(len(self._get_committed_counts()) - 1, 0) :]
+        return replace(evidence, max_roster_count=max(later_counts, default=0))
 
     def _get_conflict(self) -> str | None:
         return self._get_veto() or self.model_problem
@@ -412,8 +427,25 @@ class RoundReplica(Replica[Entry, LogState]):
             for peer in peers.get_live_peers()
             if peer.heard_at >= since and peers.heartbeats[peer.replica_id].report.generation == own.generation
         }
-        voter_ids = peers.by_id.keys() - set(own.local.excluded_id_sets[0])
+        voter_ids = self._machine.view.replica_ids - {own.replica_id, *own.local.excluded_id_sets[0]}
         return own.generation is None or (own.leader_id is not None and heard_ids >= voter_ids)
+
+    def _is_retired(self) -> bool:
+        """Return whether the roster has no use for this replica, and a quorum of the others knows that it has left."""
+        view, count = self._machine.view, self._peers.coordinators.count
+        if self._config.coordinator_id < count:
+            return False
+        members = [item for item in view.reports if item.replica_id < count and item.generation is not None]
+        has_left = all(item.local.replica_counts == (count,) for item in members) and view.quorum.counts == (count,)
+        return has_left and view.quorum.is_reached_by(members) and any(item.is_leader for item in members)
+
+    async def _wait_for_retirement(self) -> None:
+        await self._polled.wait_until(self._is_retired)
+        await self._polled.wait_until(lambda: self._etcd.voter_id is None, STOP_STEP_TIMEOUT_S)
+        await self.drain()
+        raise ConfigError(
+            f"{self._config.name} is retired: the federation has {self._peers.coordinators.count} coordinators"
+        )
 
     async def _wait_for_restart(self) -> None:
         await self._restart_requested.wait()

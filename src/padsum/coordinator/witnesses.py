@@ -98,7 +98,7 @@ class Witnesses:
             for record in await (self._reader if self._store.state.index else self._store).read_records(1, 1):
                 start_time = record.entry.wall_time
         has_all_witnesses = self._list_answered_ids(since) >= self._get_roster().hospital_ids
-        return Evidence(conflict, has_all_witnesses, wall_time, start_time)
+        return Evidence(conflict, has_all_witnesses, wall_time, start_time, self.has_quorum(since))
 
     def _list_answered_ids(self, since: float) -> set[int]:
         return {key for key, answered_at in self._answered_at.items() if answered_at >= since}

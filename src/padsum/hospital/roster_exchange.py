@@ -29,7 +29,9 @@ class RosterExchange:
             version, delay_s = beacon.own_roster_version, WITHHOLDING_TIMEOUT_S
         elif beacon.roster_version is not None and beacon.roster_version < own_version:
             # Without a leader, a server that was restored or down learns of a revocation only from the hospitals.
-            version, delay_s = beacon.roster_version, PROPAGATION_TIMEOUT_S if is_accepted else 0.0
+            # A recovery also relies on getting the roster before the witness.
+            is_urgent = beacon.needs_witnesses or not is_accepted
+            version, delay_s = beacon.roster_version, 0.0 if is_urgent else PROPAGATION_TIMEOUT_S
         else:
             return None
         versions = own_version, version

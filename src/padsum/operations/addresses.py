@@ -5,8 +5,9 @@ from itertools import chain
 
 from msgspec.structs import astuple, replace
 
-from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address
+from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address, parse_address
 from padsum.config.federation import (
+    COORDINATOR_COUNTS,
     AggregatorSpec,
     CoordinatorSpec,
     Federation,
@@ -102,6 +103,31 @@ def _resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -
 def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> KeyServerSpec:
     address = spec.address or port_allocator.allocate_address()
     return replace(spec, address=address, listen_address=spec.listen_address or get_listen_address(address))
+
+
+def match_server_counts(federation: Federation, roster: Roster) -> Federation:
+    """Return `federation` with as many coordinators and key servers as `roster`. Another copy may have signed that."""
+    coordinators, key_servers = list(federation.coordinators), list(federation.key_servers)
+    if roster.coordinator_counts:
+        last_id = roster.list_endpoints("coordinator")[-1].node_id
+        count = next(count for count in COORDINATOR_COUNTS if count > last_id)
+        addresses = [parse_address(item.address) for item in roster.endpoints if item.role == "coordinator"]
+        coordinators += [CoordinatorSpec(address=address) for address in addresses[len(coordinators) :]]
+        del coordinators[count:]
+    if endpoints := roster.list_endpoints("key-server"):
+        key_servers += [KeyServerSpec(address=parse_address(item.address)) for item in endpoints[len(key_servers) :]]
+        del key_servers[len(endpoints) :]
+    if (len(coordinators), len(key_servers)) == (len(federation.coordinators), len(federation.key_servers)):
+        return federation
+    matched = replace(
+        federation,
+        coordinator_count=len(coordinators),
+        coordinators=tuple(coordinators),
+        key_server_count=len(key_servers),
+        key_servers=tuple(key_servers),
+    )
+    with PortAllocator() as port_allocator:
+        return resolve_federation(matched, port_allocator, roster.aggregator_ids)
 
 
 def list_server_endpoints(federation: Federation) -> list[Endpoint]:

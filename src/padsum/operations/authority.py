@@ -30,7 +30,7 @@ from padsum.config.nodes import (
 from padsum.config.toml import build_table, convert_table, encode_table, keep_site_paths, read_table
 from padsum.config.trust import encode_chain, encode_trusted
 from padsum.errors import ConfigError, PadsumError
-from padsum.operations.addresses import list_server_endpoints
+from padsum.operations.addresses import list_server_endpoints, match_server_counts
 from padsum.operations.authority_keys import (
     AuthorityKeys,
     KeyStore,
@@ -45,6 +45,7 @@ from padsum.protocol.authorities import AuthorityRecord, list_since_root
 from padsum.protocol.operators import compute_key_digest, describe_certified_key, is_issued_by, is_read_only
 from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflict, sign_roster
 from padsum.protocol.signing import Signer
+from padsum.replication.machine.quorum import get_majority
 from padsum.storage import list_directory, path_exists
 from padsum.transport.pem import read_certificate, read_certificates
 
@@ -183,11 +184,15 @@ class Authority:
         addresses = {endpoint.name: endpoint.address for endpoint in list_server_endpoints(self.federation)}
         for endpoint in roster.list_endpoints("coordinator") + roster.list_endpoints("key-server"):
             if endpoint.name in names and endpoint.address != addresses.get(endpoint.name):
-                change = "moved" if endpoint.name in addresses else "added"
                 raise ConfigError(
-                    f"another copy of {self.directory} has {change} {endpoint.name}: use that copy, or first run "
+                    f"another copy of {self.directory} has moved {endpoint.name}: use that copy, or first repeat "
                     f"`padsum move-{endpoint.role} {self.directory.parent} {endpoint.node_id} {endpoint.address}`"
                 )
+
+    def get_coordinator_majority(self) -> int:
+        """While the number of coordinators changes, it is that of five."""
+        count = len(self.read_roster().roster.list_endpoints("coordinator")) or len(self.federation.coordinators)
+        return get_majority(count)
 
     def list_issued_names(self) -> list[str]:
         """Return the name of every node and operator that has ever been certified, in natural order."""
@@ -256,11 +261,11 @@ class Authority:
         return self.write_roster(transaction, sign_roster(roster, self.signer, keys, removals))
 
     def sign_next_roster(
-        self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey, removed_name: str | None = None
+        self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey, removed_names: Iterable[str] = ()
     ) -> SignedRoster:
         previous, roster = self.read_recorded_roster(), msgspec.structs.replace(roster, version=roster.version + 1)
         keys = previous.keys_by_name | {key.name: key for key in new_keys}
-        removals = previous.removals | ({(removed_name, roster.version)} if removed_name else set())
+        removals = previous.removals | {(name, roster.version) for name in removed_names}
         return self.sign_roster(transaction, roster, keys.values(), removals)
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
@@ -282,7 +287,8 @@ class Authority:
 
     def reload_federation(self) -> "Authority":
         """Call at the start of a transaction, because another command may have changed the file since it was read."""
-        return replace(self, federation=load_federation(self.directory / FEDERATION_FILE_NAME))
+        federation = load_federation(self.directory / FEDERATION_FILE_NAME)
+        return replace(self, federation=match_server_counts(federation, self.read_roster().roster))
 
     def write_federation(self, transaction: Transaction, federation: Federation) -> None:
         transaction.write_file(self.directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))

@@ -27,7 +27,8 @@ from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.replication.errors import DiskStalledError
 from padsum.replication.machine.ordering import select_source
-from padsum.replication.machine.recovery import get_majority, list_responsive
+from padsum.replication.machine.quorum import get_majority
+from padsum.replication.machine.recovery import list_responsive
 from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationStatus
 from padsum.replication.records import LogPosition
 from padsum.storage import create_directory, write_durably

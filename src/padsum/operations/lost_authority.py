@@ -15,7 +15,7 @@ from padsum.config.nodes import (
     read_roster,
 )
 from padsum.errors import ConfigError
-from padsum.operations.addresses import resolve_federation
+from padsum.operations.addresses import match_server_counts, resolve_federation
 from padsum.operations.adoption import describe_undone_changes
 from padsum.operations.ports import PortAllocator
 from padsum.protocol.roster import Roster, SignedRoster
@@ -53,10 +53,11 @@ def restore_federation(operator: OperatorConfig, roster: Roster, path: Path | No
     if (federation := load_federation(path)).name != roster.federation_name:
         raise ConfigError(f"{path} has name={federation.name!r}; expected {roster.federation_name!r}")
     addresses = {("key-server", shard.key_server_id): shard.address for shard in operator.key_shards}
-    addresses |= {(item.role, item.node_id): parse_address(item.address) for item in roster.endpoints}
+    fields = {"coordinator": "coordinators", "aggregator": "aggregators", "key-server": "key_servers"}
+    for role in fields:
+        addresses |= {(role, item.node_id): parse_address(item.address) for item in roster.list_endpoints(role)}
     with PortAllocator() as port_allocator:
-        federation = resolve_federation(federation, port_allocator)
-        fields = {"coordinator": "coordinators", "aggregator": "aggregators", "key-server": "key_servers"}
+        federation = match_server_counts(resolve_federation(federation, port_allocator), roster)
         for (role, node_id), address in sorted(addresses.items()):
             specs = list(getattr(federation, fields[role]))
             if node_id >= len(specs):

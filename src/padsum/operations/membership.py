@@ -63,7 +63,7 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
         hospital_id = roster.next_hospital_id
         if hospital_id >= MAX_HOSPITAL_COUNT:
             raise ConfigError(f"hospital_id={hospital_id} is above the limit of {MAX_HOSPITAL_COUNT - 1}")
-        keys = _create_unrevoked_keys(roster, spec.request)
+        keys = create_unrevoked_keys(roster, spec.request)
         member = build_hospital_member(hospital_id, spec, keys, roster.hospitals)
         check_device_lifetimes(hospital_id, spec, authority.federation.rounds)
         _check_links(authority, roster, hospital_id, spec)
@@ -71,7 +71,7 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
         authority.write_hospital_spec(transaction, hospital_id, stored_spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
         roster = add_sae_names(roster, hospital_id, spec.key_devices)
-        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(f"hospital-{hospital_id}", keys))
+        signed_roster = authority.sign_next_roster(transaction, roster, describe_key(f"hospital-{hospital_id}", keys))
         config = build_hospital_config(authority, signed_roster, hospital_id, stored_spec)
         _write_new_bundle(transaction, authority, config, keys, spec)
     return config
@@ -88,13 +88,13 @@ def add_aggregator(authority: Authority, spec: AggregatorSpec) -> NodeConfig:
             raise ConfigError(
                 f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
             )
-        keys = _create_unrevoked_keys(roster, spec.request)
+        keys = create_unrevoked_keys(roster, spec.request)
         federation = replace(federation, aggregator_count=None, aggregators=(*federation.aggregators, spec))
         federation = resolve_federation(federation, port_allocator, roster.aggregator_ids | {aggregator_id})
         authority = dataclasses.replace(authority, federation=federation)
         authority.write_federation(transaction, federation)
         roster = update_endpoints(roster, federation, [aggregator_id])
-        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(str(identity), keys))
+        signed_roster = authority.sign_next_roster(transaction, roster, describe_key(str(identity), keys))
         config = build_node_config(authority, signed_roster, identity)
         _write_new_bundle(transaction, authority, config, keys, spec)
     return config
@@ -116,7 +116,7 @@ def add_key_server(authority: Authority, spec: KeyServerSpec) -> NodeConfig:
         except ValueError as error:
             raise ConfigError(f"cannot add a key server: {error}") from None
         federation = resolve_federation(federation, port_allocator, roster.aggregator_ids)
-        keys, identity = _create_unrevoked_keys(roster, spec.request), Identity("key-server", str(count - 1))
+        keys, identity = create_unrevoked_keys(roster, spec.request), Identity("key-server", str(count - 1))
         authority = dataclasses.replace(authority, federation=federation)
         authority.write_federation(transaction, federation)
         endpoints = (
@@ -124,7 +124,7 @@ def add_key_server(authority: Authority, spec: KeyServerSpec) -> NodeConfig:
             for item in update_endpoints(roster, federation).endpoints
         )
         roster = replace(roster, endpoints=tuple(endpoints))
-        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(str(identity), keys))
+        signed_roster = authority.sign_next_roster(transaction, roster, describe_key(str(identity), keys))
         config = build_node_config(authority, signed_roster, identity)
         _write_new_bundle(transaction, authority, config, keys, spec)
     return config
@@ -137,8 +137,8 @@ def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
         if name in authority.list_issued_names():
             raise ConfigError(f"{name} has been certified before; `padsum member replace-key` gives it a new key")
         _require_unrevoked_name(roster, name)
-        keys = _create_unrevoked_keys(roster, spec.request)
-        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(name, keys, spec.read_only))
+        keys = create_unrevoked_keys(roster, spec.request)
+        signed_roster = authority.sign_next_roster(transaction, roster, describe_key(name, keys, spec.read_only))
         config = build_operator_config(authority, signed_roster, spec.name)
         _write_new_bundle(transaction, authority, config, keys, spec)
     return config
@@ -169,7 +169,7 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
                 identity = Identity("hospital", str(int(number[1])))
             else:
                 raise
-        changed = _revoke_member(authority, roster, identity)
+        changed = revoke_member(authority, roster, identity)
         # If all known keys are revoked without a recorded removal, another copy may have replaced them.
         may_have_other_key = changed == roster and str(identity) not in dict(authority.read_roster().removals)
         if identity.role == "operator" and (is_by_name or may_have_other_key or changed != roster):
@@ -186,7 +186,7 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
             if identity.role == "operator":
                 _require_other_operator(authority, identity)
             authority.sign_next_roster(
-                transaction, changed, removed_name=None if identity.role == "hospital" else str(identity)
+                transaction, changed, removed_names=[] if identity.role == "hospital" else [str(identity)]
             )
     return identity
 
@@ -237,8 +237,8 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
         if replacement is not None and (unfinished := find_addition(authority, replacement)):
             return unfinished
         is_read_only = authority.read_issued_key(signed_roster, str(identity)).is_read_only
-        roster = _revoke_member(authority, previous, identity)
-        keys = _create_unrevoked_keys(roster, request_path)
+        roster = revoke_member(authority, previous, identity)
+        keys = create_unrevoked_keys(roster, request_path)
         if identity.role == "hospital":
             spec = HospitalSpec(name=previous.hospitals_by_id[identity.node_id].name, request=request_path)
             member = build_hospital_member(identity.node_id, spec, keys, roster.hospitals)
@@ -248,9 +248,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
             roster = replace(roster, coordinators=_insert_member(roster.coordinators, member))
         elif identity.role == "aggregator":
             roster = update_endpoints(roster, authority.federation, [identity.node_id])
-        signed_roster = authority.sign_next_roster(
-            transaction, roster, _describe_key(str(identity), keys, is_read_only)
-        )
+        signed_roster = authority.sign_next_roster(transaction, roster, describe_key(str(identity), keys, is_read_only))
         config = build_node_config(authority, signed_roster, identity)
         if path_exists(config.bundle_directory / CONFIG_FILE_NAME):
             config = replace(load_node_config(config.bundle_directory, NodeConfig), signed_roster=config.signed_roster)
@@ -310,7 +308,7 @@ def _require_unrevoked_name(roster: Roster, name: str) -> None:
         raise ConfigError(f"every key of {name} is revoked; run `padsum member add-operator` with another name")
 
 
-def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:
+def revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:
     def drop_member(role: str, members: tuple[Member, ...]) -> tuple[Member, ...]:
         return tuple(member for member in members if (role, str(member.member_id)) != (identity.role, identity.name))
 
@@ -332,7 +330,7 @@ def _insert_member(members: tuple[Member, ...], member: Member) -> tuple[Member,
     return tuple(sorted((*members, member), key=lambda item: item.member_id))
 
 
-def _create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKeys:
+def create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKeys:
     keys = create_node_keys(request_path)
     if roster.is_revoked(compute_public_key_digest(keys.public.tls_key)):
         raise ConfigError(
@@ -342,7 +340,7 @@ def _create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKey
     return keys
 
 
-def _describe_key(name: str, keys: NodeKeys, is_read_only: bool = False) -> IssuedKey:
+def describe_key(name: str, keys: NodeKeys, is_read_only: bool = False) -> IssuedKey:
     return IssuedKey(name, compute_public_key_digest(keys.public.tls_key), is_read_only)
 
 

@@ -9,7 +9,6 @@ from padsum.operations.addresses import add_former_addresses
 from padsum.operations.authority import Authority
 from padsum.protocol.operators import OPERATOR_NAME_PREFIX
 from padsum.protocol.roster import Roster, SignedRoster, compute_name_digest, find_conflict
-from padsum.replication.machine.recovery import get_majority
 
 
 def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoster]) -> list[str]:
@@ -23,7 +22,7 @@ def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoste
         for held in ordered:
             authority.require_own_roster(held)
         forks = [held for held in ordered if find_conflict(own, held)]
-        if len(forks) >= (majority := get_majority(len(authority.federation.coordinators))):
+        if len(forks) >= (majority := authority.get_coordinator_majority()):
             # One coordinator must not decide the base, since it may replay a roster that the others have refused.
             base = forks[majority - 1]
             keys, removals = base.keys_by_name.values(), base.removals | own.removals
@@ -42,6 +41,14 @@ def _merge_authorities(base: SignedRoster, fork: SignedRoster) -> dict[str, Any]
     return {"authorities": other.authorities, "inherited_keys": inherited_keys, "renewals": other.renewals}
 
 
+def _merge_counts(base_counts: tuple[int, ...], fork_counts: tuple[int, ...]) -> tuple[int, ...]:
+    """Both alternate from the same number, so the longer contains the other. The result ends as `base_counts` does."""
+    if len(fork_counts) <= len(base_counts):
+        return base_counts
+    count = base_counts[-1] if base_counts else fork_counts[0]
+    return fork_counts if fork_counts[-1] == count else (*fork_counts, count)
+
+
 def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
     """Return a successor of both: `base` with the removals and revocations of `fork`, and without its other changes."""
     kept, other = base.roster, fork.roster
@@ -57,12 +64,19 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
     # If `base` knows every removal of a coordinator that it lists, it has admitted that one again.
     readmitted_names = {name for name, _ in fork.removals} - removed_names
     coordinator_names = {member.name for member in other.coordinators} | readmitted_names
+    if kept.coordinator_counts:
+        # Those that `base` has added are missing from `fork` without a removal.
+        coordinator_names |= {member.name for member in kept.coordinators if other.find_endpoint(member.name) is None}
     other_endpoints = {(item.role, item.node_id): item for item in other.endpoints}
     endpoints = [
         add_former_addresses(item, other_endpoints.get((item.role, item.node_id), item))
         for item in kept.endpoints
         if item.role != "aggregator" or f"aggregator-{item.node_id}" not in removed_names
     ]
+    if other.coordinator_counts:
+        endpoints += [
+            item for item in other.endpoints if item.role == "coordinator" and not kept.find_endpoint(item.name)
+        ]
     return replace(
         kept,
         version=max(kept.version, other.version) + 1,
@@ -73,5 +87,6 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster) -> Roster:
         revoked_keys=tuple(sorted(digests)),
         revoked_etcd_serials=tuple(sorted(serials)),
         endpoints=tuple(endpoints),
+        coordinator_counts=_merge_counts(kept.coordinator_counts, other.coordinator_counts),
         **_merge_authorities(base, fork),
     )

@@ -28,7 +28,8 @@ from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
 from padsum.protocol.log import JobChanged, JobScheduled, RoundClosed, RoundSaved
 from padsum.replication.errors import ReplicationError
 from padsum.replication.machine.ordering import lacks_entry
-from padsum.replication.machine.recovery import build_permit, get_majority
+from padsum.replication.machine.quorum import get_majority
+from padsum.replication.machine.recovery import build_permit
 from padsum.replication.machine.replica import FORCE_DURATION_S
 from padsum.replication.messages import ForcePermit
 from padsum.transport.rpc import RemoteError, RpcUnavailableError

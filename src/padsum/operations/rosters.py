@@ -22,7 +22,6 @@ from padsum.operations.renewal import check_credentials
 from padsum.operations.transaction import complete_transaction
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster, find_conflict, verify_roster
-from padsum.replication.machine.recovery import get_majority
 from padsum.transport.http_client import create_connector
 from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
@@ -47,11 +46,11 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
     return authority
 
 
-def require_latest_copy(authority: Authority, *, needs_majority: bool = True) -> None:
+def require_latest_copy(authority: Authority, *, needs_majority: bool = True, has_offline_option: bool = True) -> None:
     directory = authority.directory.parent
     own, held_rosters = authority.read_roster(), fetch_rosters(directory)
     others = [held for held in held_rosters if not _leads_to(held, own)]
-    agreeing_count, majority = len(held_rosters) - len(others), get_majority(len(authority.federation.coordinators))
+    agreeing_count, majority = len(held_rosters) - len(others), authority.get_coordinator_majority()
     if others and (agreeing_count < majority or any(_leads_to(own, held) for held in others)):
         raise PadsumError(
             f"{authority.directory} has roster version={own.roster.version}, which lacks changes of the cluster's "
@@ -59,13 +58,14 @@ def require_latest_copy(authority: Authority, *, needs_majority: bool = True) ->
             "If that is lost, `padsum member publish` continues from the cluster's roster"
         )
     if needs_majority and agreeing_count < majority:
+        advice = "pass --offline" if has_offline_option else ""
         try:
             check_credentials(load_operator_config(directory))
         except ConfigError as error:
-            raise ConfigError(f"no operator can ask the coordinators, so pass --offline: {error}") from None
+            raise ConfigError(f"no operator can ask the coordinators{advice and f', so {advice}'}: {error}") from None
         raise PadsumError(
             f"only {agreeing_count} coordinators confirm that {authority.directory} is the latest copy, so nothing was "
-            "changed: repeat the command when the cluster is up, or pass --offline"
+            f"changed: repeat the command when the cluster is up{advice and f', or {advice}'}"
         )
 
 

@@ -181,6 +181,12 @@ class VotersChanged(BaseBody, frozen=True):
     excluded_ids: tuple[int, ...]
 
 
+class ReplicasChanged(BaseBody, frozen=True):
+    """From this entry on, a commit needs a majority of the first N replicas, for each N in `replica_counts`."""
+
+    replica_counts: tuple[int, ...]
+
+
 class AggregatesPruned(BaseBody, frozen=True):
     """Releases the blobs of one job's entries before `checkpoint_index`, from which its later models still follow."""
 
@@ -197,7 +203,7 @@ class JobArchived(BaseBody, frozen=True):
 
 
 RoundBody = RoundsReserved | RoundClosed | RoundSaved | RoundAbandoned
-ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned | JobArchived
+ReplicationBody = LogRecovered | TermStarted | VotersChanged | ReplicasChanged | AggregatesPruned | JobArchived
 Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RosterChanged | ReplicationBody
 
 
@@ -369,6 +375,8 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # By job ID, the entry before which the job's blobs are deleted. No deleted aggregate follows `pruned_round_id`.
     pruned_indexes: dict[str, int] = {}
     pruned_round_id: int = 0
+    # Those of the latest ReplicasChanged entry. Empty: the number of coordinators at provisioning.
+    replica_counts: tuple[int, ...] = ()
 
     @property
     def version(self) -> ModelVersion:

@@ -24,6 +24,7 @@ from padsum.protocol.log import (
     LogRecovered,
     LogState,
     ModelVersion,
+    ReplicasChanged,
     RosterChanged,
     RoundAbandoned,
     RoundClosed,
@@ -71,6 +72,8 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
             return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
         case LogRecovered():
             return _apply_recovery(state, entry, body)
+        case ReplicasChanged(replica_counts):
+            return replace(state, replica_counts=replica_counts)
         case TermStarted() | VotersChanged() | JobArchived():
             return state
         case AggregatesPruned():

@@ -80,13 +80,20 @@ class Roster(Extensible, frozen=True, dict=True):
     renewals: bytes = b""
     # Once this is committed, nodes may write the fields of that version. It never falls.
     cluster_version: int = 1
+    # Empty until the number of coordinators first changes, and then each number that they have had, in order.
+    coordinator_counts: tuple[int, ...] = ()
 
     def read_renewals(self) -> dict[str, tuple[bytes, ...]]:
         """Call this only on a verified roster."""
         return msgspec.msgpack.decode(zlib.decompress(self.renewals), type=_Renewals) if self.renewals else {}
 
     def list_endpoints(self, role: str) -> list[Endpoint]:
-        return [endpoint for endpoint in self.endpoints if endpoint.role == role]
+        """Omit retired coordinators. Their endpoints stay, so that a later addition counts as a move."""
+        endpoints = [endpoint for endpoint in self.endpoints if endpoint.role == role]
+        if role != "coordinator" or not self.coordinator_counts:
+            return endpoints
+        active_ids = {*range(self.coordinator_counts[-1]), *(member.member_id for member in self.coordinators)}
+        return [endpoint for endpoint in endpoints if endpoint.node_id in active_ids]
 
     def find_endpoint(self, name: str) -> Endpoint | None:
         return next((endpoint for endpoint in self.endpoints if endpoint.name == name), None)
@@ -307,6 +314,8 @@ def iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Iterat
         yield "a change of the authority"
     if new.cluster_version < old.cluster_version:
         yield f"cluster_version={old.cluster_version}"
+    if old.coordinator_counts != new.coordinator_counts[: len(old.coordinator_counts)]:
+        yield f"the change to {old.coordinator_counts[-1]} coordinators"
     yield from (f"the removal of hospital-{key}" for key in sorted(old.removed_ids & new.hospital_ids))
     if new.next_hospital_id < old.next_hospital_id:
         yield f"the addition of hospital-{new.next_hospital_id}"

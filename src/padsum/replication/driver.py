@@ -110,6 +110,14 @@ class Driver(ABC, Generic[EntryT, StateT]):
         """Pass the latest roster to `PeerSet.set_coordinators`, if it has changed."""
 
     @abstractmethod
+    def _get_replica_counts(self, state: StateT) -> tuple[int, ...]:
+        """Return those of the last ProposeReplicas in that log, or the initial number of replicas."""
+
+    @abstractmethod
+    def _get_target_count(self) -> int:
+        """Return the number of replicas in the committed roster."""
+
+    @abstractmethod
     def _get_lineage(self) -> Lineage: ...
 
     @abstractmethod
@@ -161,6 +169,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             and comparer.witnessed.position.index > lineage.last_model_entry.position.index
         ):
             lineage = replace(lineage, last_model_entry=comparer.witnessed)
+        replica_counts = {count for snapshot in store.snapshots for count in self._get_replica_counts(snapshot.state)}
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
             last_ballot=store.last_ballot,
@@ -169,6 +178,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             lineage=lineage,
             forked_positions=comparer.forked_positions,
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
+            replica_counts=tuple(sorted(replica_counts)),
             damaged_range=store.damaged_range,
             damaged_end_hash=store.segment_end_hashes.get(store.damaged_range[1]),
             is_writable=store.write_error is None,
@@ -176,13 +186,19 @@ class Driver(ABC, Generic[EntryT, StateT]):
             is_disk_stalled=store.is_stalled,
             is_disk_failing=store.is_failing,
             degradation=self._faults.degradation,
-            can_dial=peers.can_dial_majority(),
+            can_dial=peers.can_dial_quorum(machine.view.quorum),
             is_etcd_running=self._etcd.is_running,
             etcd_member_id=self._etcd.voter_id,
             etcd_leader_id=self._etcd.status.leader_id if self._etcd.status else None,
         )
         observation = Observation(
-            local, reports, peers.get_down_ids(), peers.failure_timeout_s, comparer.held_positions
+            local,
+            reports,
+            peers.get_down_ids(),
+            peers.failure_timeout_s,
+            comparer.held_positions,
+            peers.coordinators.count,
+            self._get_target_count(),
         )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)
@@ -201,7 +217,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
                 self._tasks_by_slot[slot].cancel()
             case effects.RunEtcd(generation, is_bootstrap):
                 self._membership.set_generation(generation, is_bootstrap)
-            case effects.ProposeFirstEntry() | effects.ProposeVoters() if (role := self._machine.leader) is not None:
+            case _ if isinstance(effect, effects.ControlEntry) and (role := self._machine.leader) is not None:
                 self._leadership = self._leadership or Leadership(
                     self._machine, role, self._store, self._stager, self._advance_machine
                 )

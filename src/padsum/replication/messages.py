@@ -398,6 +398,15 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     # Set in the reply to an operator.
     wall_time: float | None = None
     roster_version: int = 0
+    # The numbers of replicas in its log, as in LocalState, and in its latest roster.
+    replica_counts: tuple[int, ...] = ()
+    roster_count: int = 0
+    # From a leader: the replicas for which the change to `roster_count` waits.
+    awaited_ids: tuple[int, ...] = ()
+
+    @property
+    def is_resizing(self) -> bool:
+        return self.replica_counts not in ((), (self.roster_count,))
 
     @property
     def own_replica(self) -> ReplicaStatus:

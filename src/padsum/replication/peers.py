@@ -16,6 +16,7 @@ from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import DiskStalledError, ReplicationError
 from padsum.replication.locations import LocationTable
+from padsum.replication.machine.quorum import Quorum
 from padsum.replication.messages import ExchangeFiller, Heartbeat, ReplicaHealthReport, Report
 from padsum.replication.stalls import run_unless_stalled
 from padsum.replication.transfer import Source, fetch_blob
@@ -126,6 +127,7 @@ class PeerSet:
         blob_sizes: Iterable[int],
         on_change: Callable[[], None],
     ) -> None:
+        self._replica_id = config.coordinator_id
         self.by_id: dict[int, Peer] = {}
         self.heartbeats: dict[int, Heartbeat] = {}
         self.stall_s = 0.0
@@ -168,11 +170,11 @@ class PeerSet:
             if self.get_silence_s(peer) < (peer.suspect_timeout_s if peer.is_suspected else self.failure_timeout_s)
         ]
 
-    def can_dial_majority(self) -> bool:
-        """Return False if the replicas that answer this one's calls are no majority, although others are heard."""
+    def can_dial_quorum(self, quorum: Quorum) -> bool:
+        """Return False if the replicas that answer this one's calls are no quorum, although others are heard."""
         live_peers = self.get_live_peers()
-        answering_count = sum(peer.is_answering for peer in live_peers)
-        return answering_count == len(live_peers) or 2 * (answering_count + 1) > len(self.by_id) + 1
+        answering_ids = [peer.replica_id for peer in live_peers if peer.is_answering]
+        return len(answering_ids) == len(live_peers) or quorum.is_reached([self._replica_id, *answering_ids])
 
     def get_silence_s(self, peer: Peer) -> float:
         return self._get_listening_time() - peer.heard_at

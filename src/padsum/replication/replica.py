@@ -185,13 +185,14 @@ class Replica(Driver[EntryT, StateT]):
         errors = {key: peer.last_error for key, peer in self._peers.by_id.items()}
         statuses = {
             key: ReplicaStatus(coordinator_id=key, state="unreachable", problem=errors.get(key))
-            for key in sorted(view.replica_ids)
+            for key in sorted(view.replica_ids | view.roster_ids)
         }
         statuses |= {key: heartbeat.status for key, heartbeat in heartbeats.items()}
         generation = view.own.installing or view.own.generation
         is_unrecorded = (
             generation is not None and generation.basis == "forced" and self.state.index <= generation.base.index
         )
+        role = self._machine.leader
         return ReplicationStatus(
             coordinator_id=view.own.replica_id,
             leader_id=view.own.leader_id,
@@ -199,10 +200,15 @@ class Replica(Driver[EntryT, StateT]):
             term=view.own.term,
             commit_index=self.state.index,
             waiting_for=heartbeats[(self._machine.find_leader(view.reports) or view.own).replica_id].report.waiting_for,
-            replicas=tuple(statuses.values()),
+            replicas=tuple(statuses[key] for key in sorted(statuses)),
             recovery_term=view.own.local.lineage.recovery.term,
             is_forcing=view.own.may_force or is_unrecorded,
             roster_version=self._peers.coordinators.roster_version,
+            replica_counts=view.own.local.replica_counts,
+            roster_count=len(view.roster_ids),
+            awaited_ids=tuple(role.list_awaited_ids(view))
+            if role and view.quorum.counts != (view.target_count,)
+            else (),
         )
 
     async def serve_peer(

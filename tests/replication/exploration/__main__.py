@@ -13,7 +13,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("starts", nargs="*", help=f"any of {', '.join(STARTS)}; default: all")
     parser.add_argument("--faults", type=int, default=1)
-    parser.add_argument("--kinds", nargs="+", choices=(*FAULT_KINDS, "spare_disk", "damaged_blob"), default=FAULT_KINDS)
+    parser.add_argument(
+        "--kinds", nargs="+", choices=(*FAULT_KINDS, "spare_disk", "damaged_blob", "cancel"), default=FAULT_KINDS
+    )
     parser.add_argument("--entries", type=int, default=1)
     parser.add_argument("--unordered", choices=("none", "operations", "all"), default="none")
     arguments = parser.parse_args()

@@ -2,7 +2,9 @@
 
 from msgspec.structs import replace
 
+from padsum.replication.machine.effects import ProposeReplicas
 from padsum.replication.machine.ordering import select_source
+from padsum.replication.machine.quorum import Quorum
 from padsum.replication.machine.recovery import MAX_IDS_PER_S, RECOVERY_JUMP, RecoveryWait
 from tests.support.planting import return_constant
 
@@ -67,6 +69,34 @@ def _skip_blob_check(build_generation, *arguments):
     return replace(generation, commit_index=generation.base.index)
 
 
+def _skip_first_entry(plan_replica_change, self, view):
+    return plan_replica_change(self, view) and ProposeReplicas((view.target_count,))
+
+
+def _await_only_new_replicas(list_awaited_ids, self, view):
+    return [key for key in list_awaited_ids(self, view) if key >= view.quorum.counts[0]]
+
+
+def _recover_with_former_number(find_quorum, *arguments):
+    return Quorum(find_quorum(*arguments).counts[:1])
+
+
+def _ignore_the_roster(describe_hidden_change, quorum, reports, evidence):
+    return describe_hidden_change(quorum, reports, evidence and replace(evidence, max_roster_count=0))
+
+
+def _assume_witnesses(describe_hidden_change, quorum, reports, evidence):
+    return describe_hidden_change(quorum, reports, evidence and replace(evidence, has_quorum=True))
+
+
+RECOVERY = "replication.machine.recovery"
+RESIZING_BUGS = {
+    "change_in_one_entry": {f"{LEADER}._plan_replica_change": _skip_first_entry},
+    "change_without_a_former_replica": {f"{LEADER}.list_awaited_ids": _await_only_new_replicas},
+    "recovery_needs_only_the_former_majority": {f"{RECOVERY}._find_quorum": _recover_with_former_number},
+    "old_disks_ignore_the_roster": {f"{RECOVERY}._describe_hidden_change": _ignore_the_roster},
+    "old_disks_need_no_witnesses": {f"{RECOVERY}._describe_hidden_change": _assume_witnesses},
+}
 ORDERING = "replication.machine.ordering"
 REPLICA_BUGS = {
     "joiner_drops_its_work": {f"{LEADER}._covers_log": return_constant(True)},
@@ -86,7 +116,7 @@ REPLICA_BUGS = {
     "restarted_replica_trusts_its_disk": {"replication.machine.recovery.has_complete_log": _trust_every_disk},
     "successor_continues_its_own_log": {f"{REPLICA}.handle_success": _succeed_on_own_log},
     "commit_without_a_majority": {
-        "replication.machine.leader._get_quorum_value": lambda _, view, values: max(values, default=0)
+        "replication.machine.leader._get_quorum_value": lambda _, view, values: max(values.values(), default=0)
     },
     "excluded_replica_counts_for_commits": {f"{LEADER}._get_voters": _ignore_exclusions},
     "vote_without_catching_up": {f"{REPLICA}._stop_voting": _skip_catch_up},

@@ -22,7 +22,7 @@ _machines_by_state = {}
 
 
 class Entry(Struct, frozen=True):
-    """The hash lists all entries so far. Each has a kind (Witnessed, Recovery, Term start, Voters) and a version.
+    """The hash lists all entries so far. Each has a kind (Witnessed, Recovery, Term, Voters, Count), and a version.
 
     `work` and `recovery` are the latest entry of the kinds W and R, and the latest of the kind R.
     """
@@ -35,6 +35,7 @@ class Entry(Struct, frozen=True):
     work: EntrySummary = EntrySummary()
     recovery: EntrySummary = EntrySummary()
     saved_version: int = 0
+    replica_counts: tuple = (len(REPLICA_IDS),)
 
     @property
     def is_work(self):
@@ -62,13 +63,18 @@ def run_machine(machine, observation, log, event):
     output = machine.poll(observation, 0.0)
     for effect in list(output):
         if isinstance(effect, effects.ControlEntry) and machine.leader is not None:
-            kind = "V" if isinstance(effect, effects.ProposeVoters) else "R" if effect.recovery else "T"
-            propose_entry(machine, log, kind, getattr(effect, "excluded_ids", () if kind == "R" else None))
+            match effect:
+                case effects.ProposeVoters(excluded_ids):
+                    propose_entry(machine, log, "V", excluded_ids)
+                case effects.ProposeReplicas(replica_counts):
+                    propose_entry(machine, log, "C", replica_counts=replica_counts)
+                case effects.ProposeFirstEntry(recovery):
+                    propose_entry(machine, log, "R" if recovery else "T", () if recovery else None)
             output += machine.poll(observation, 0.0)
     return _intern_machine(machine), output
 
 
-def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0):
+def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0, replica_counts=None):
     leader, own = machine.leader, machine.view.own
     records = [*log[: leader.head.index], *(record for record, _ in leader._unstored + leader._pending)]
     parent = records[-1].entry if records else NO_ENTRY
@@ -85,6 +91,7 @@ def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0):
         entry_hash=position.entry_hash,
         excluded_ids=parent.excluded_ids if excluded_ids is None else excluded_ids,
         version=version,
+        replica_counts=replica_counts or parent.replica_counts,
         work=entry_summary if kind in "WR" else parent.work,
         recovery=entry_summary if kind == "R" else parent.recovery,
         saved_version=version if kind == "W" else parent.saved_version,

@@ -11,7 +11,7 @@ from collections import deque
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from tests.replication.exploration.process import REPLICA_IDS, list_timers
+from tests.replication.exploration.process import list_timers
 from tests.replication.exploration.world import InvariantError, World
 
 # While no report changes, the timers up to each of these durations expire in turn.
@@ -56,9 +56,11 @@ class Run(World):
             yield from ((Run.delay_action, step) for step in steps if step[0] is not World.fail_operation)
         if "force" in kinds:
             yield (World.force_recovery,)
+        if "cancel" in kinds:
+            yield World.change_roster, 3 if self.target_count == 5 else 5
         if "partition" in kinds:
-            yield from ((Run.cut_links, *pair) for pair in itertools.combinations(REPLICA_IDS, 2))
-            yield from ((Run.cut_links, key, *REPLICA_IDS) for key in REPLICA_IDS)
+            yield from ((Run.cut_links, *pair) for pair in itertools.combinations(self.replica_ids, 2))
+            yield from ((Run.cut_links, key, *self.replica_ids) for key in self.replica_ids)
         for key, node in enumerate(self.nodes):
             yield from self._list_old_disks(key, kinds)
             if "spare_disk" in kinds:
@@ -76,7 +78,7 @@ class Run(World):
             if "etcd" in kinds and node.machine.context.operations.get("etcd"):
                 yield World.fail_operation, key, "etcd"
             if "handover" in kinds and node.machine.leader and node.machine.leader.is_ready:
-                yield from ((World.hand_over, key, other) for other in REPLICA_IDS if other != key)
+                yield from ((World.hand_over, key, other) for other in self.replica_ids if other != key)
             if "full_disk" in kinds and node.is_writable:
                 yield Run.fill_disk, key
             if "timeout" in kinds:
@@ -129,7 +131,7 @@ class Run(World):
         duration_s = TIMER_DURATIONS_S[self.idle_tick_count]
         self.idle_tick_count += 1
         timers = [list_timers(node.machine) if node.machine else () for node in self.nodes]
-        for key in REPLICA_IDS:
+        for key in self.replica_ids:
             if names := tuple(name for name, timer_s in timers[key] if timer_s <= duration_s):
                 self.expire_timers(key, names)
         silent_pairs = self.cuts | {action[1:3] for action in self.delayed if action[0] is World.deliver_report}
@@ -161,9 +163,10 @@ class Run(World):
         return [node.machine and node.machine.view.reports for node in self.nodes], self.delayed, self.cuts
 
     def _list_old_disks(self, key, kinds):
-        """At most one replica at a time has lost writes. It has any prefix of its log, or an empty disk."""
+        """At most a minority at a time has lost writes. Such a disk has any prefix of its log, or is empty."""
         others = self.nodes[:key] + self.nodes[key + 1 :]
-        if "old_disk" in kinds and not any(node.has_lost_writes or node.missed_generation for node in others):
+        loss_count = sum(bool(node.has_lost_writes or node.missed_generation) for node in others)
+        if "old_disk" in kinds and (not loss_count or loss_count < self.max_loss_count):
             yield from ((Run.start_process, key, count) for count in range(len(self.nodes[key].stored_log) + 1))
 
 

@@ -217,4 +217,80 @@ def start_with_unconfirmed_version():
     return run
 
 
+def _grow(run):
+    run.change_roster(5)
+    for key in (3, 4):
+        run.start_process(key)
+    return run
+
+
+def start_growing():
+    """The roster has five replicas, and the two new ones have just started."""
+    return _grow(start_healthy())
+
+
+def start_shrinking():
+    """The roster has three replicas again, and the leader is not among them."""
+    run = start_growing().run_until()
+    run.hand_over(0, 4)
+    run = run.run_until()
+    run.change_roster(3)
+    return run
+
+
+def _commit_without_two(run, first_id, second_id):
+    """Commit a version on those two replicas and on 4. All three then stop, and the other two restart."""
+    run.cuts = frozenset(
+        pair
+        for key in {0, 1, 2, 3} - {first_id, second_id}
+        for other in run.replica_ids
+        for pair in ((key, other), (other, key))
+    )
+    run.propose_entry(0)
+    run = run.run_until_idle()
+    assert run.nodes[0].log[run.nodes[0].commit_index - 1].entry.is_work
+    run.cut_links(None)
+    for key in run.replica_ids:
+        run.crash_process(key)
+    return run
+
+
+def _restart_with_two_old_disks(run, kept_count, *other_ids):
+    for key in (0, 1):
+        run.start_process(key, kept_count)
+    for key in other_ids:
+        run.start_process(key)
+    return run
+
+
+def start_grown_after_exclusion():
+    """Five replicas have stopped. 0 and 1 start with disks from when they were the only two voters of three."""
+    run = start_with_exclusion()
+    kept_count = len(run.nodes[0].log) + 1
+    run = _commit_version(run)
+    run.start_process(2)
+    run = _commit_without_two(_grow(run.run_until()).run_until(), 0, 1)
+    return _restart_with_two_old_disks(run, kept_count)
+
+
+def start_grown_without_witnesses():
+    """The same, while no witness answers."""
+    run = start_grown_after_exclusion()
+    run.has_witnesses = False
+    return run
+
+
+def start_grown_with_slow_disk():
+    """Five replicas have stopped, after a change during which the disk of 2 was slow. 0 and 1 have forgotten it."""
+    run = start_healthy()
+    run.delay_action((Run.write_disk, 2, "disk"))
+    run = _grow(run).run_until_idle()
+    if run.nodes[0].machine.view.quorum.counts != (5,):
+        run.delayed = ()
+        run = run.run_until(lambda run: run.nodes[0].machine.view.quorum.counts == (5,))
+    run = _commit_without_two(run, 0, 1)
+    run.delayed = ()
+    return _restart_with_two_old_disks(run, 1, 2)
+
+
 STARTS = {name.removeprefix("start_"): value for name, value in globals().items() if name.startswith("start_")}

@@ -1,4 +1,4 @@
-"""Three real replica machines on a model of their disks, their network, etcd and the witnesses.
+"""Three or five real replica machines on a model of their disks, their network, etcd and the witnesses.
 
 An action is a tuple (function, *arguments) of a method of World. Its first three items name the actor.
 """
@@ -61,6 +61,8 @@ class Node(Struct, frozen=True, cache_hash=True):
     etcd: object = None
     # (slot, result) of the requests that have taken effect, and whose replies are on their way.
     replies: frozenset = frozenset()
+    # The number of replicas in the latest roster that it knows of. An old disk has the first roster.
+    roster_count: int = len(REPLICA_IDS)
 
 
 class Cluster(Struct, frozen=True):
@@ -95,6 +97,21 @@ class World(Struct):
     max_version: int = 0
     # The entry that the witnesses present. Without one they are absent, or have old disks.
     witnessed: EntrySummary | None = None
+    # The number of replicas in the committed roster, and whether a quorum of witnesses answers, with that roster.
+    target_count: int = len(REPLICA_IDS)
+    has_witnesses: bool = True
+
+    @property
+    def replica_ids(self):
+        return range(len(self.nodes))
+
+    @property
+    def max_loss_count(self):
+        """Two disks may lose writes only while a replica knows five replicas to be committed, and to stay."""
+        entries = [record.entry for node in self.nodes for record in node.stored_log]
+        committed = [entry for entry in entries if entry.entry_hash in self.committed_hashes]
+        last = max(committed, key=lambda entry: entry.index, default=NO_ENTRY)
+        return 2 if last.replica_counts == (self.target_count,) == (5,) else 1
 
     def list_actions(self):
         """Yield each step that can happen without a fault or a timer."""
@@ -107,21 +124,25 @@ class World(Struct):
         for key, node in live:
             own, replies = node.machine.view.own, dict(node.replies)
             for slot, operation in sorted(node.machine.context.operations.items(), key=lambda item: str(item[0])):
-                if operation is None or (slot in REPLICA_IDS and node.reports[slot] in (None, DOWN)):
+                if operation is None or (isinstance(slot, int) and node.reports[slot] in (None, DOWN)):
                     yield World.fail_operation, key, slot
                 elif slot in replies:
-                    peer = self.nodes[slot].machine if slot in REPLICA_IDS else None
+                    peer = self.nodes[slot].machine if isinstance(slot, int) else None
                     if peer is None or peer.append != operation.request:
                         yield World.deliver_reply, key, slot
                 elif slot == "etcd":
                     yield World.run_transaction, key, slot, own.generation, operation
-                elif slot in REPLICA_IDS:
+                elif isinstance(slot, int):
                     yield World.deliver_append, slot, key, operation
                 else:
                     yield (World.write_disk if slot == "disk" else World.collect_evidence), key, slot, operation
-            if node.etcd is None and own.leader_id not in (None, key) and self._has_etcd_quorum(own.generation):
+            has_etcd = self._has_etcd_quorum(own.generation)
+            if node.etcd is None and own.is_member and own.leader_id not in (None, key) and has_etcd:
                 yield World.join_etcd, key, own.leader_id, own.generation
-            if own.is_leader and not self._has_etcd_quorum(own.generation):
+            if own.is_leader and own.is_member and has_etcd and node.machine.leader.is_ready:
+                for member_id in sorted(dict(self.clusters)[own.generation].member_ids - node.machine.view.replica_ids):
+                    yield World.remove_etcd_member, key, member_id, own.generation
+            if own.is_leader and not has_etcd:
                 yield World.resign_term, key, "no etcd quorum"
 
     def deliver_report(self, key, sender_id, report):
@@ -134,7 +155,7 @@ class World(Struct):
 
     def deliver_reply(self, key, slot):
         node = self.nodes[key]
-        if slot in REPLICA_IDS:
+        if isinstance(slot, int):
             peer = self.nodes[slot].machine
             self.deliver_report(key, slot, DOWN if peer is None else peer.view.own)
             if peer is None or peer.view.own.local.last_ballot < node.machine.context.operations[slot].request.ballot:
@@ -193,20 +214,41 @@ class World(Struct):
 
     def collect_evidence(self, key, slot, operation):
         conflict = VETO if self._find_missing(self.nodes[key]) else None
-        self._end_operation(key, ReplicaMachine.handle_success, slot, Evidence(conflict, wall_time=self.wall_time))
+        if self.has_witnesses:
+            self._update(key, roster_count=self.target_count)
+        # The log's roster is the latest one once a change to three is in the log.
+        counts = [record.entry.replica_counts for record in self.nodes[key].log]
+        is_current = self.target_count == 3 and (5,) in counts and counts[-1] == (3,)
+        max_count = len(self.nodes) if self.has_witnesses and not is_current else self.nodes[key].roster_count
+        evidence = Evidence(
+            conflict, wall_time=self.wall_time, has_quorum=self.has_witnesses, max_roster_count=max_count
+        )
+        self._end_operation(key, ReplicaMachine.handle_success, slot, evidence)
+
+    def change_roster(self, replica_count):
+        """The machines of added replicas are empty, and not started."""
+        added_count = max(replica_count - len(self.nodes), 0)
+        nodes = [*self.nodes, *[Node()] * added_count]
+        self.target_count = replica_count
+        self.nodes = tuple(
+            replace(node, roster_count=replica_count, reports=node.reports + (None,) * (len(nodes) - len(node.reports)))
+            for node in nodes
+        )
+        for key in self.replica_ids:
+            self._poll(key)
 
     def force_recovery(self):
         """The operator reaches every running replica."""
         self.is_forced = True
         if reports := [node.machine.view.own for node in self.nodes if node.machine]:
-            for key in REPLICA_IDS:
+            for key in self.replica_ids:
                 self._poll(key, ReplicaMachine.permit_force, build_permit(reports))
         if any(node.machine and node.machine.view.own.may_force for node in self.nodes):
             self.wall_time = self.forced_at = self.wall_time + 1
 
     def connect_witnesses(self, entry_summary):
         self.witnessed = entry_summary
-        for key in REPLICA_IDS:
+        for key in self.replica_ids:
             self._poll(key)
 
     def damage_blob(self, key, slot, entry_hash):
@@ -228,6 +270,12 @@ class World(Struct):
         self._set_cluster(generation, replace(cluster, member_ids=cluster.member_ids | {key}))
         self._update(key, etcd=generation)
         self._poll(key)
+
+    def remove_etcd_member(self, key, member_id, generation):
+        cluster = dict(self.clusters)[generation]
+        self._set_cluster(generation, replace(cluster, member_ids=cluster.member_ids - {member_id}))
+        if self.nodes[member_id].etcd == generation:
+            self.kill_etcd(member_id)
 
     def resign_term(self, key, reason):
         self._poll(key, ReplicaMachine.resign, reason)
@@ -252,7 +300,8 @@ class World(Struct):
         self._poll(key, expire_timers, names)
 
     def crash_process(self, key):
-        self._update(key, machine=None, log=(), commit_index=0, reports=Node().reports, etcd=None, replies=frozenset())
+        reports = (None,) * len(self.nodes)
+        self._update(key, machine=None, log=(), commit_index=0, reports=reports, etcd=None, replies=frozenset())
 
     def start_process(self, key, kept_count=None):
         """With `kept_count`, the disk has only that many entries, and no promise after the last of them."""
@@ -261,6 +310,7 @@ class World(Struct):
         log = node.stored_log[:kept_count]
         if kept_count is not None:
             self._update(key, has_lost_writes=True, promised_generation=0, stored_log=log, stored_commit_index=0)
+            self._update(key, roster_count=max(len(REPLICA_IDS), *(log[-1].entry if log else NO_ENTRY).replica_counts))
         machine, commit_index = create_machine(key, node.start_count), log[-1].commit_index if log else 0
         commit_index = max(commit_index, self.nodes[key].stored_commit_index)
         self._update(key, machine=machine, start_count=node.start_count + 1, log=log, commit_index=commit_index)
@@ -274,7 +324,12 @@ class World(Struct):
     def require_progress(self):
         """All faults have ended, and nothing more happens."""
         reports = [node.machine.view.own for node in self.nodes]
-        is_healthy = all(item.is_trusted and item.is_voter and item.local.etcd_member_id for item in reports)
+        is_healthy = all(
+            item.is_trusted
+            and item.local.replica_counts == (self.target_count,)
+            and item.is_voter == bool(item.local.etcd_member_id) == (item.replica_id < self.target_count)
+            for item in reports
+        )
         positions = {(report.leader_id, report.local.committed) for report in reports}
         if not is_healthy or self.is_recovery_advised() or len(positions) > 1 or reports[0].leader_id is None:
             raise InvariantError(f"no progress: {[report.waiting_for for report in reports]}")
@@ -348,7 +403,9 @@ class World(Struct):
             self._save_commit_index(key)
         for record in node.log[node.commit_index : index]:
             if (entry_hash := record.entry.entry_hash) not in self.committed_hashes:
-                if len(writes := {write for write in self.writes if write[1] == entry_hash}) < 2:
+                writes = {write for write in self.writes if write[1] == entry_hash}
+                writer_ids = [writer_id for writer_id, _ in writes]
+                if any(2 * sum(item < count for item in writer_ids) <= count for count in record.entry.replica_counts):
                     raise InvariantError(f"{entry_hash} is committed without a majority")
                 self.committed_hashes, self.writes = self.committed_hashes | {entry_hash}, self.writes - writes
                 if self.spare_disks:
@@ -367,13 +424,16 @@ class World(Struct):
         """A replica that a forced generation starts without has an old disk from then on."""
         if generation.basis == "forced":
             self.wall_time += 1
-            for key in set(REPLICA_IDS) - {int(process_id[0]) for process_id, _ in generation.members}:
+            for key in set(self.replica_ids) - {int(process_id[0]) for process_id, _ in generation.members}:
                 self._update(key, missed_generation=generation.number)
 
     def _poll(self, key, *event):
         if (node := self.nodes[key]).machine is None:
             return
-        machine, output = run_machine(node.machine, _observe_node(node, self._find_missing(node)), node.log, event)
+        if node.machine.view.own.is_trusted and node.roster_count != self.target_count:
+            self._update(key, roster_count=self.target_count)
+        observation = _observe_node(self.nodes[key], self._find_missing(node), self.target_count)
+        machine, output = run_machine(node.machine, observation, node.log, event)
         self._update(key, machine=machine, has_lost_writes=node.has_lost_writes and not machine.view.own.is_trusted)
         if 0 < node.missed_generation <= machine.view.own.local.last_ballot.generation:
             self._update(key, missed_generation=0)
@@ -396,7 +456,7 @@ def _get_recovery(log):
     return EntrySummary(LogPosition(), last.recovery.term, last.version, last.recovery.wall_time)
 
 
-def _observe_node(node, missing):
+def _observe_node(node, missing, target_count):
     log, commit_index = node.log, node.commit_index
     peers = tuple([report for report in node.reports if report not in (None, DOWN)])
     positions = {report.local.lineage.last_model_entry.position for report in peers}
@@ -411,6 +471,7 @@ def _observe_node(node, missing):
         missing=missing,
     )
     ballot = log[-1].ballot if log else Ballot()
+    entries = [NO_ENTRY, *(record.entry for record in log)][commit_index:]
     local = LocalState(
         promised_generation=max(node.promised_generation, ballot.generation),
         last_ballot=ballot,
@@ -418,7 +479,8 @@ def _observe_node(node, missing):
         committed=log[commit_index - 1].position if commit_index else LogPosition(),
         lineage=lineage,
         forked_positions=tuple(sorted((key for key in positions - held_positions if key.index <= len(log)), key=str)),
-        excluded_id_sets=((), *[record.entry.excluded_ids for record in log])[commit_index:],
+        excluded_id_sets=tuple(entry.excluded_ids for entry in entries),
+        replica_counts=tuple(sorted({count for entry in entries for count in entry.replica_counts})),
         is_writable=node.is_writable,
         has_space=node.is_writable,
         is_etcd_running=node.etcd is not None,
@@ -426,8 +488,9 @@ def _observe_node(node, missing):
         etcd_leader_id=node.etcd and "member",
         degradation=Degradation.NONE if node.etcd else Degradation.ETCD,
     )
-    down_ids = frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN])
-    return Observation(local, peers, down_ids, held_positions=held_positions)
+    down_ids = frozenset([key for key, report in enumerate(node.reports) if report == DOWN])
+    counts = {"roster_count": node.roster_count, "target_count": target_count}
+    return Observation(local, peers, down_ids, held_positions=held_positions, **counts)
 
 
 def _list_heads(hashes):

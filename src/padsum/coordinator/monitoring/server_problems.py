@@ -11,6 +11,7 @@ from padsum.coordinator.status import (
 )
 from padsum.formatting import format_ids, format_names
 from padsum.replication.etcd.versions import describe_version_problems
+from padsum.replication.messages import ReplicationStatus
 from padsum.transport.pem import describe_expiry
 from padsum.transport.tls import parse_identity
 
@@ -23,11 +24,18 @@ _COORDINATOR_FAULTS = {
 }
 
 
+def describe_resizing(status: ReplicationStatus) -> str:
+    progress = f"waits for {format_ids('coordinator', status.awaited_ids)}" if status.awaited_ids else "is in progress"
+    return f"the change to {status.roster_count} coordinators {progress}"
+
+
 def find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
     if status.waiting_cause in ("replication", "leader"):
         yield Problem("critical", status.waiting_cause, status.waiting_for)
     if reason := status.replication.unverified_reason:
         yield Problem("warning", "unverified_log", "the log may be an old one, so job commands and prunes wait", reason)
+    if status.replication.is_resizing:
+        yield Problem("warning", "resizing", describe_resizing(status.replication), "See `padsum resize-coordinators`.")
     replicas = {f"coordinator-{replica.coordinator_id}": replica for replica in status.replication.replicas}
     for name, replica in replicas.items():
         if replica.state == "unreachable" and replica.problem:

@@ -12,7 +12,7 @@ from padsum.replication.environment import Environment
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.process import EtcdProcess
 from padsum.replication.machine.handover import select_successor
-from padsum.replication.machine.recovery import get_majority
+from padsum.replication.machine.quorum import get_majority
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import AddEtcdLearner, Degradation, Generation, PromoteEtcdLearner
 from padsum.replication.peers import PeerSet
@@ -55,6 +55,8 @@ class EtcdMembership:
         self._requested = Notifier()
         self._task: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
+        # The generation, term and replicas for which this leader has removed all other members.
+        self._reduced_for: object = None
         self._learner_timeout_s = LEARNER_TIMEOUT_S + etcd.validation_timeout_s
         self._learner_added_at = -self._learner_timeout_s
 
@@ -80,8 +82,8 @@ class EtcdMembership:
         own, client, url = self._machine.view.own, self._etcd.client, self._get_url(replica_id)
         if not own.is_leader or own.generation_number != request.generation:
             raise EtcdError(f"{self._config.name} does not lead generation={request.generation}")
-        if url is None:
-            raise EtcdError(f"{self._config.name} has not heard from coordinator-{replica_id}")
+        if url is None or replica_id not in self._machine.view.replica_ids:
+            raise EtcdError(f"coordinator-{replica_id} is no replica in the log of {self._config.name}")
         if isinstance(request, PromoteEtcdLearner):
             member = next((member for member in await client.list_members() if member.peer_url == url), None)
             if member is None:
@@ -165,7 +167,7 @@ class EtcdMembership:
                 others = [
                     item for item in view.reports if item is not view.own and item.generation == view.own.generation
                 ]
-                if sum(item.local.etcd_member_id is not None for item in others) >= view.majority:
+                if view.quorum.is_reached_by(item for item in others if item.local.etcd_member_id is not None):
                     logger.warning("replacing the etcd member, which leads etcd behind a slow link")
                     self._etcd.kill()
 
@@ -183,13 +185,14 @@ class EtcdMembership:
                     await etcd.start(name, {name: url}, is_bootstrap=True)
                 elif own.is_leader and etcd.is_running:
                     interval_s = QUORUM_CHECK_INTERVAL_S
+                    await self._remove_former_replicas()
                     failure_count = 0 if await self._may_have_quorum() else failure_count + 1
                     if failure_count >= QUORUM_FAILURE_COUNT:
                         self._machine.resign("its etcd cluster has lost its quorum")
                 elif etcd.voter_id is not None:
                     delay_s, interval_s = RETRY_INTERVAL_S, 0.0
                     await self._polled.wait_until(lambda: etcd.voter_id is None or self._machine.view.own.is_leader)
-                elif leader is not None and own.local.is_writable:
+                elif leader is not None and own.local.is_writable and own.is_member:
                     await self._join_cluster(generation.number, leader.report.replica_id)
             except (PadsumError, OSError) as error:
                 logger.info("cannot maintain the etcd member: %s", error)
@@ -212,6 +215,22 @@ class EtcdMembership:
                     etcd.mark_promoted(await self._peers.by_id[current_id].call(PromoteEtcdLearner(generation), str))
                     return
         raise EtcdError(etcd.failure or f"the etcd learner was not promoted in {self._learner_timeout_s:g} s")
+
+    async def _remove_former_replicas(self) -> None:
+        """Their members would raise etcd's quorum after they have stopped. etcd removes one member at a time."""
+        view, role = self._machine.view, self._machine.leader
+        state = view.own.generation, view.own.term, view.replica_ids
+        if role is None or not (role.is_ready and view.own.is_member) or state == self._reduced_for:
+            return
+        urls = set(map(self._get_url, self._peers.locations.by_id)) - set(map(self._get_url, view.replica_ids))
+        try:
+            async with self._lock:
+                for member in await self._etcd.client.list_members() if urls else ():
+                    if member.peer_url in urls:
+                        await self._etcd.client.remove_member(member.member_id)
+            self._reduced_for = state
+        except EtcdError as error:
+            logger.info("cannot remove the etcd member of a former replica yet: %s", error)
 
     async def _may_have_quorum(self) -> bool:
         """Return False, without waiting for a transaction's timeout, if most members are known to have ended."""

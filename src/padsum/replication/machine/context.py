@@ -5,6 +5,7 @@ from collections.abc import Hashable
 from msgspec import Struct
 
 from padsum.replication.machine.effects import CancelOperation, Effect, Operation, Slot
+from padsum.replication.machine.quorum import Quorum, get_majority
 from padsum.replication.messages import LocalState, Report
 from padsum.replication.records import LogPosition
 
@@ -20,18 +21,31 @@ class Observation(Struct, frozen=True):
     failure_timeout_s: float = 2.0
     # The positions in the peers' lineages that the log is known to have.
     held_positions: frozenset[LogPosition] = frozenset()
+    # The number of replicas in the latest known roster, and in the committed one. None: as at the machine's creation.
+    roster_count: int | None = None
+    target_count: int | None = None
 
 
 class View(Struct, frozen=True):
-    """`reports` are `own` and those of the live peers."""
+    """`reports` are `own` and those of the live peers. `quorum` is that of a leader's own log, or of the newest one."""
 
-    replica_ids: frozenset[int]
-    majority: int
+    quorum: Quorum
+    roster_ids: frozenset[int]
+    target_count: int
     own: Report
     reports: tuple[Report, ...]
     down_ids: frozenset[int]
     failure_timeout_s: float
     held_positions: frozenset[LogPosition]
+
+    @property
+    def replica_ids(self) -> frozenset[int]:
+        return frozenset(range(self.quorum.counts[-1]))
+
+    @property
+    def majority(self) -> int:
+        """The least size of a quorum."""
+        return get_majority(self.quorum.counts[-1])
 
     def has_compared(self, position: LogPosition) -> bool:
         """Return whether `own` shows it if the log lacks `position`."""

@@ -92,6 +92,12 @@ class ProposeVoters(Struct, frozen=True):
     excluded_ids: tuple[int, ...]
 
 
+class ProposeReplicas(Struct, frozen=True):
+    """Two `replica_counts` start a change of the number of replicas, and one ends it."""
+
+    replica_counts: tuple[int, ...]
+
+
 class MarkCommitted(Struct, frozen=True):
     """Has no effect unless the log contains `position`."""
 
@@ -109,5 +115,5 @@ class EndTerm(Struct, frozen=True):
 
 
 Operation = WriteLog | SavePromise | SendAppend | AcquireTerm | AdvanceHead | CollectEvidence
-ControlEntry = ProposeFirstEntry | ProposeVoters
+ControlEntry = ProposeFirstEntry | ProposeVoters | ProposeReplicas
 Effect = Operation | ControlEntry | CancelOperation | RunEtcd | MarkCommitted | WithdrawEntries | EndTerm

@@ -1,13 +1,13 @@
 """The role of the replica that holds a term: it commits entries, admits replicas and keeps the voters current."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from padsum.formatting import format_ids
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
-from padsum.replication.machine.handover import Handover
+from padsum.replication.machine.handover import Handover, select_successor
 from padsum.replication.machine.ordering import is_outranked, lacks_entry
 from padsum.replication.machine.recovery import describe_disk_wait, describe_voter_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
@@ -22,6 +22,8 @@ MAX_ATTEMPT_COUNT = 10
 # The leader keeps the committed entries that its own disk lacks in memory. Beyond these limits, commits wait for it.
 MAX_UNSTORED_COUNT = 64
 MAX_UNSTORED_BYTES = 64 * 2**20
+# How long the application may take to finish its work before a leader that is to leave the replicas hands over.
+RETIREMENT_DRAIN_TIMEOUT_S = 600.0
 
 
 class LeaderRole:
@@ -62,7 +64,24 @@ class LeaderRole:
     def list_candidates(self, view: View) -> list[Report]:
         """Return the other replicas that could lead."""
         others = [report for report in self._get_voters(view) if report is not view.own]
-        return [report for report in others if report.is_candidate and report.local.has_space]
+        staying = [report for report in others if _is_staying(view, report)]
+        return [report for report in staying if report.is_candidate and report.local.has_space]
+
+    def list_awaited_ids(self, view: View) -> list[int]:
+        """Return the replicas without which the change to `view.target_count` replicas cannot take its next step.
+
+        The last step needs the first one on every disk, so that no two old disks can hide it from the third.
+        """
+        needs_etcd, excluded_ids = len(view.quorum.counts) > 1, view.own.local.excluded_id_sets[0]
+        ready_ids = {
+            report.replica_id
+            for report in view.reports
+            if report.generation == self._generation
+            and self._get_acknowledged_sequence(report) >= self._control_sequence
+            and report.local.has_space
+            and (report.local.etcd_member_id is not None or not needs_etcd)
+        }
+        return [key for key in range(view.target_count) if key not in ready_ids or key in excluded_ids]
 
     def find_divergent_replica(self, view: View) -> Report | None:
         """Return a replica with committed work that this term's log lacks. The generation must then end."""
@@ -90,14 +109,15 @@ class LeaderRole:
         context, local = self._context, view.own.local
         members = [report for report in view.reports if report.generation == self._generation]
         voters = self._get_voters(view)
-        responsive_count = sum(self._attempt_counts.get(item.replica_id, 0) <= MAX_ATTEMPT_COUNT for item in voters)
+        has_quorum = view.quorum.is_reached_by
         if view.own.term != self.term:
             return "a later term has started"
-        if local.etcd_member_id is None and sum(bool(item.local.etcd_member_id) for item in members) < view.majority:
+        if local.etcd_member_id is None and not has_quorum(item for item in members if item.local.etcd_member_id):
             return "its etcd member has stopped, and no majority of the others runs"
-        if not local.can_write(has_blobs=sum(report.local.has_space for report in voters) >= view.majority):
+        if not local.can_write(has_blobs=has_quorum(report for report in voters if report.local.has_space)):
             return "its disk is full or failing"
-        if responsive_count < view.majority and context.has_lasted("no majority", view.failure_timeout_s / 2):
+        responsive = [item for item in voters if self._attempt_counts.get(item.replica_id, 0) <= MAX_ATTEMPT_COUNT]
+        if not has_quorum(responsive) and context.has_lasted("no majority", view.failure_timeout_s / 2):
             return "no majority of the coordinators answers"
         if not local.can_dial:
             return "it cannot open connections to a majority of the coordinators"
@@ -107,21 +127,23 @@ class LeaderRole:
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
             return None
         own_write = ("own write", self._get_acknowledged_sequence(view.own))
-        stored_sequence = _get_quorum_value(view, map(self._get_acknowledged_sequence, voters))
+        sequences = {report.replica_id: self._get_acknowledged_sequence(report) for report in voters}
+        stored_sequence = _get_quorum_value(view, sequences)
         if self._get_commit_limit(view) < stored_sequence and context.has_lasted(own_write, view.failure_timeout_s):
             return "its disk blocks a commit that a majority has stored"
         if self.is_ready:
-            self.handover.poll(view, self.list_candidates(view), self.head.index)
+            self._poll_handover(view)
         self._release_stored_records(view)
-        self._advance_head(view, voters)
+        self._advance_head(view, sequences, stored_sequence)
         for report in members:
             self._send_records(view, report)
         # etcd fences the terms of one generation, and the majority fences older generations.
-        self.confirmed_probe = min(self._etcd_probe, _get_quorum_value(view, map(view.get_echo, members)))
+        echoes = {report.replica_id: view.get_echo(report) for report in members}
+        self.confirmed_probe = min(self._etcd_probe, _get_quorum_value(view, echoes))
         self._admit_replicas(view)
         # An inherited entry can exclude a replica that elected this leader. The missing voters must then join before
         # the first commit starts, because an admission waits for the commit in progress, which would wait for them.
-        can_commit = sum(report.local.is_writable for report in voters) >= view.majority
+        can_commit = has_quorum(report for report in voters if report.local.is_writable)
         if can_commit and self._is_resolved(self._control_sequence) and (entry := self._plan_entry(view, members)):
             self._control_sequence = self._sequence + 1
             context.effects.append(entry)
@@ -130,18 +152,29 @@ class LeaderRole:
     def find_storage_problem(self, view: View, has_blobs: bool) -> str | None:
         voters = self._get_voters(view)
         full = [report for report in voters if not report.local.can_write(has_blobs)]
-        if not full or len(voters) - len(full) >= view.majority:
+        if not full or view.quorum.is_reached_by(report for report in voters if report.local.can_write(has_blobs)):
             return None
         writable_ids = {report.replica_id for report in view.reports if report.local.can_write(has_blobs)}
-        if len(writable_ids) < view.majority:
+        if not view.quorum.is_reached(writable_ids):
             return describe_disk_wait(full, view.majority)
         joining = format_ids("coordinator", writable_ids - {report.replica_id for report in voters})
         unwritable = format_ids("coordinator", [report.replica_id for report in full])
         return self._find_voter_problem(view) or f"waiting for {joining} to catch up, because {unwritable} cannot write"
 
+    def _poll_handover(self, view: View) -> None:
+        candidates, handover = self.list_candidates(view), self.handover
+        is_due = not _is_staying(view, view.own) and handover.successor_id is None
+        if (
+            is_due
+            and "handover" not in self._context.timers
+            and (best := select_successor(candidates, self.head.index))
+        ):
+            handover.start(best.replica_id, RETIREMENT_DRAIN_TIMEOUT_S)
+        handover.poll(view, candidates, self.head.index)
+
     def _find_voter_problem(self, view: View) -> str | None:
         """Return why no entry can be committed although a majority can write: it includes an excluded replica."""
-        return describe_voter_wait(view.replica_ids, self._get_voter_ids(view), view.reports)
+        return describe_voter_wait(view.quorum, self._get_voter_ids(view), view.reports)
 
     def _list_joiners(self, view: View) -> list[Report]:
         return [report for report in view.reports if self._generation not in (report.generation, report.installing)]
@@ -200,13 +233,12 @@ class LeaderRole:
         is_awaited = own_sequence < self._control_sequence and not self._is_resolved(self._control_sequence)
         return self._control_sequence - 1 if is_awaited else self._sequence
 
-    def _advance_head(self, view: View, voters: Sequence[Report]) -> None:
+    def _advance_head(self, view: View, sequences: Mapping[int, int], stored_sequence: int) -> None:
         """Commit all that any majority has stored, in one transaction."""
         context = self._context
         if not context.is_idle(AdvanceHead.slot):
             return
-        sequences = {report.replica_id: self._get_acknowledged_sequence(report) for report in voters}
-        sequence = min(_get_quorum_value(view, sequences.values()), self._get_commit_limit(view))
+        sequence = min(stored_sequence, self._get_commit_limit(view))
         records = tuple(record for record, _ in self._pending if record.ballot.sequence <= sequence)
         has_blobs = any(blobs for _, blobs in self._pending)
         if self._pending and not records and (problem := self.find_storage_problem(view, has_blobs)):
@@ -283,10 +315,26 @@ class LeaderRole:
         # A joiner stays excluded until it has caught up. Otherwise a restart of any voter would wait for it.
         returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in members}
         next_ids = excluded_ids - returned_ids if returned_ids else excluded_ids | absent_ids
-        is_permitted = view.own.local.committed == self.head and len(view.replica_ids - next_ids) >= view.majority
-        return effects.ProposeVoters(tuple(sorted(next_ids))) if is_permitted and next_ids != excluded_ids else None
+        if view.own.local.committed != self.head:
+            return None
+        if next_ids != excluded_ids and view.quorum.is_reached(view.replica_ids - next_ids):
+            return effects.ProposeVoters(tuple(sorted(next_ids)))
+        return self._plan_replica_change(view)
+
+    def _plan_replica_change(self, view: View) -> effects.ProposeReplicas | None:
+        """Between the two entries of a change, each quorum has a majority of both numbers of replicas."""
+        counts, target_count = view.quorum.counts, view.target_count
+        if counts == (target_count,) or view.own.replica_id >= target_count or self.list_awaited_ids(view):
+            return None
+        return effects.ProposeReplicas(
+            (target_count,) if target_count in counts else tuple(sorted((*counts, target_count)))
+        )
 
 
-def _get_quorum_value(view: View, values: Iterable[int]) -> int:
-    """Return the highest value that a majority of all replicas has reached, or 0."""
-    return sorted([*values, *[0] * view.majority])[-view.majority]
+def _is_staying(view: View, report: Report) -> bool:
+    """Return whether that replica is a member both before and after any change in progress."""
+    return report.replica_id < min(view.quorum.counts[0], view.target_count)
+
+
+def _get_quorum_value(view: View, values: Mapping[int, int]) -> int:
+    return view.quorum.get_reached_value(values)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import CollectEvidence
 from padsum.replication.machine.ordering import select_source
+from padsum.replication.machine.quorum import Quorum
 from padsum.replication.machine.recovery import (
     Evidence,
     RecoveryWait,
@@ -69,7 +70,8 @@ class Proposer:
             report is view.own or view.has_compared(report.local.lineage.last_model_entry.position) for report in fenced
         ):
             return None
-        is_certain = not is_forced and has_complete_log(view.replica_ids, view.replica_ids, fenced)
+        id_sets = Quorum.from_report(view.own, view.roster_ids).id_sets
+        is_certain = not is_forced and all(has_complete_log(ids, ids, fenced) for ids in id_sets)
         has_waited = is_certain or context.has_lasted("witnesses", WITNESS_DELAY_S)
         if (evidence := self.evidence) is None:
             context.start_operation(CollectEvidence(self._fenced_at))
@@ -77,12 +79,12 @@ class Proposer:
         self.evidence = None
         if permit is not None and permit.wall_time is not None:
             evidence = replace(evidence, wall_time=permit.wall_time)
-        decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
+        decision = decide_recovery(view.roster_ids, fenced, evidence, is_forced=is_forced)
         if decision == "quorum" and permit is not None and permit.is_required:
             decision = "forced"
         if isinstance(decision, RecoveryWait):
             self.wait = decision
-        elif permit is not None and (problem := find_force_problem(view.replica_ids, fenced, permit)):
+        elif permit is not None and (problem := find_force_problem(view.roster_ids, fenced, permit)):
             self.wait = RecoveryWait(problem)
         elif decision == "forced" and not self._min_number:
             # An absent replica may know of a higher generation, which the others have forgotten.
@@ -115,10 +117,11 @@ def _build_generation(
         min_wall_time = max(evidence.wall_time, *(entry.wall_time for entry in known))
     members = [report for report in fenced if report.local.is_writable]
     # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.
-    min_index = max(report.local.last.index for report in members) - MAX_BOOTSTRAP_LAG
-    bootstrap_ids = sorted(report.replica_id for report in members if report.local.last.index >= min_index)
-    bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]
     source, incarnations = select_source(fenced).local, tuple(report.incarnation for report in members)
+    candidates = [report for report in members if all(report.replica_id < count for count in source.replica_counts)]
+    min_index = max(report.local.last.index for report in candidates) - MAX_BOOTSTRAP_LAG
+    bootstrap_ids = sorted(report.replica_id for report in candidates if report.local.last.index >= min_index)
+    bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]
     commit_index = source.committed.index
     return Generation(
         proposal, basis, source.last, base_term, id_floor, incarnations, bootstrap_id, commit_index, min_wall_time

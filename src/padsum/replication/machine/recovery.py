@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from padsum.formatting import format_ids
 from padsum.replication.machine.ordering import lacks_entry, list_divergent_replicas, select_source
+from padsum.replication.machine.quorum import Quorum, get_majority
 from padsum.replication.messages import EntrySummary, ForcePermit, LocalState, RecoveryBasis, Report
 from padsum.replication.records import get_segment_name
 
@@ -18,6 +19,7 @@ from padsum.replication.records import get_segment_name
 # MAX_IDS_PER_S per second since the log's first entry. None of them grows that fast otherwise.
 RECOVERY_JUMP = 100_000
 MAX_IDS_PER_S = 100
+MAX_REPLICA_COUNT = 5
 FORCE_HINT = "`padsum recover` continues without that, and may lose the latest saved rounds"
 
 
@@ -33,14 +35,14 @@ class Evidence(Struct, frozen=True):
     # The present time, and that of the log's first entry, which is infinite for an empty log.
     wall_time: float = 0.0
     start_time: float = 0.0
+    # So many have answered that the application could not work with fewer.
+    has_quorum: bool = False
+    # The highest number of replicas in the log's roster or a later one. Witnesses send theirs before their entries.
+    max_roster_count: int = 0
 
 
 class RecoveryWait(Struct, frozen=True):
     reason: str
-
-
-def get_majority(replica_count: int) -> int:
-    return replica_count // 2 + 1
 
 
 def describe_disk_wait(reports: Sequence[Report], majority: int) -> str:
@@ -54,18 +56,16 @@ def describe_disk_wait(reports: Sequence[Report], majority: int) -> str:
     return f"waiting for the {faults} disk of {names}: {need}"
 
 
-def describe_voter_wait(
-    replica_ids: frozenset[int], voter_ids: frozenset[int], reports: Sequence[Report]
-) -> str | None:
+def describe_voter_wait(quorum: Quorum, voter_ids: frozenset[int], reports: Sequence[Report]) -> str | None:
     """Return which voters are awaited, if a majority can write only together with an excluded replica.
 
     That one cannot stand in: the awaited disk and one old disk would later pass as a complete log without it.
     """
     writable_ids = {report.replica_id for report in reports if report.local.is_writable}
-    if not len(writable_ids & voter_ids) < get_majority(len(replica_ids)) <= len(writable_ids):
+    if quorum.is_reached(writable_ids & voter_ids) or not quorum.is_reached(writable_ids):
         return None
     needed = format_ids("coordinator", voter_ids - writable_ids)
-    excluded = format_ids("coordinator", replica_ids - voter_ids)
+    excluded = format_ids("coordinator", quorum.id_sets[-1] - voter_ids)
     return (
         f"waiting for {needed}, because rounds were saved without {excluded}: run {needed} on a writable disk, "
         f"which may be empty; {FORCE_HINT}"
@@ -101,6 +101,7 @@ def list_responsive(reports: Sequence[Report]) -> list[Report]:
 
 def has_complete_log(replica_ids: Collection[int], writer_ids: Collection[int], reports: Sequence[Report]) -> bool:
     """Return whether each majority within `writer_ids` contains a present replica that cannot have lost a write."""
+    reports = [report for report in reports if report.replica_id in replica_ids]
     majority = get_majority(len(replica_ids))
     max_loss_count = len(replica_ids) - majority
     if sum(report.local.promised_generation == 0 for report in reports) > max_loss_count:
@@ -111,25 +112,22 @@ def has_complete_log(replica_ids: Collection[int], writer_ids: Collection[int], 
 
 
 def decide_recovery(
-    replica_ids: frozenset[int], reports: Sequence[Report], evidence: Evidence | None = None, *, is_forced: bool = False
+    roster_ids: frozenset[int], reports: Sequence[Report], evidence: Evidence | None = None, *, is_forced: bool = False
 ) -> RecoveryBasis | RecoveryWait:
-    """Decide whether a generation may start from the newest log in `reports`.
+    """Decide whether a generation may start from the newest log in `reports`, which says how many replicas there are.
 
-    `evidence` is None while the witnesses have not been asked. `is_forced` is an operator's acceptance of data loss.
+    `roster_ids` are the replicas of the latest known roster. `evidence` is None while the witnesses have not been
+    asked. `is_forced` is an operator's acceptance of data loss.
     """
-    majority = get_majority(len(replica_ids))
-    unwritable = [report for report in reports if not report.local.is_writable]
-    if len(reports) >= majority > len(reports) - len(unwritable):
-        return RecoveryWait(describe_disk_wait(unwritable, majority))
-    reports = list_responsive(reports)
-    absent = format_ids("coordinator", replica_ids - {report.replica_id for report in reports})
-    if len(reports) < majority:
-        return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
-    newest = select_source(reports)
-    if sum(_is_past_damage(report.local, newest.local) for report in reports) < majority:
+    quorum = _find_quorum(roster_ids, list_responsive(reports) or reports, is_forced)
+    for replica_ids in quorum.id_sets:
+        if problem := _describe_missing_majority(replica_ids, reports):
+            return RecoveryWait(problem)
+    newest = select_source(reports := list_responsive(reports))
+    if not quorum.is_reached_by(report for report in reports if _is_past_damage(report.local, newest.local)):
         return RecoveryWait(_describe_damage(newest))
     if is_forced:
-        decision = decide_recovery(replica_ids, reports, evidence)
+        decision = decide_recovery(roster_ids, reports, evidence)
         missing = filter(None, (report.local.lineage.missing for report in reports))
         is_vetoed = any(lacks_entry(newest.local, entry) for entry in missing)
         return "forced" if is_vetoed or isinstance(decision, RecoveryWait) else decision
@@ -137,22 +135,80 @@ def decide_recovery(
         return RecoveryWait(_describe_fork(newest, uncovered[0], reports))
 
     # An uncommitted change of the voters may or may not have taken effect.
-    source = newest.local
+    source, replica_ids = newest.local, quorum.id_sets[-1]
     voter_id_sets = [replica_ids.difference(excluded_ids) for excluded_ids in source.excluded_id_sets]
-    if problem := describe_voter_wait(replica_ids, frozenset.intersection(*voter_id_sets), reports):
+    if problem := describe_voter_wait(quorum, frozenset.intersection(*voter_id_sets), reports):
         return RecoveryWait(problem)
     if evidence is not None and evidence.conflict:
         return RecoveryWait(evidence.conflict)
-    if has_complete_log(replica_ids, frozenset.union(*voter_id_sets), reports):
-        return "quorum"
+    writer_ids = frozenset.union(*voter_id_sets)
+    for ids in quorum.id_sets:
+        if not has_complete_log(ids, ids & writer_ids, reports):
+            return RecoveryWait(_describe_incomplete_log(ids, source, reports))
+    if problem := _describe_hidden_change(quorum, reports, evidence):
+        return RecoveryWait(problem)
+    return "quorum"
 
-    empty_ids = [report.replica_id for report in reports if report.local.promised_generation == 0]
+
+def _find_quorum(roster_ids: frozenset[int], reports: Sequence[Report], is_forced: bool) -> Quorum:
+    """A log that is empty, or whose loss is accepted, may lack a change to the roster's number of replicas."""
+    if not reports:
+        return Quorum((len(roster_ids),))
+    quorum = Quorum.from_report(newest := select_source(reports), roster_ids)
+    if is_forced or not newest.local.last.index:
+        return Quorum(tuple(sorted({*quorum.counts, max(len(roster_ids), quorum.counts[0])})))
+    return quorum
+
+
+def _format_absent(replica_ids: frozenset[int], reports: Sequence[Report]) -> str:
+    return format_ids("coordinator", replica_ids - {report.replica_id for report in reports})
+
+
+def _describe_missing_majority(replica_ids: frozenset[int], reports: Sequence[Report]) -> str | None:
+    reports, majority = (
+        [report for report in reports if report.replica_id in replica_ids],
+        get_majority(len(replica_ids)),
+    )
+    unwritable = [report for report in reports if not report.local.is_writable]
+    if len(reports) >= majority > len(reports) - len(unwritable):
+        return describe_disk_wait(unwritable, majority)
+    if len(reports := list_responsive(reports)) < majority:
+        absent = _format_absent(replica_ids, reports)
+        return f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed"
+    return None
+
+
+def _describe_incomplete_log(replica_ids: frozenset[int], source: LocalState, reports: Sequence[Report]) -> str:
+    absent = _format_absent(replica_ids, reports)
     if source.last.index == 0:
-        return RecoveryWait(f"waiting for {absent}: the first start needs all coordinators; {FORCE_HINT}")
-    if len(empty_ids) >= majority:
-        empty = format_ids("coordinator", empty_ids)
-        return RecoveryWait(f"waiting for a restore of the empty disks of {empty}; {FORCE_HINT}")
-    return RecoveryWait(f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}")
+        return f"waiting for {absent}: the first start needs all coordinators; {FORCE_HINT}"
+    empty_ids = replica_ids & {report.replica_id for report in reports if report.local.promised_generation == 0}
+    if len(empty_ids) >= get_majority(len(replica_ids)):
+        return f"waiting for a restore of the empty disks of {format_ids('coordinator', empty_ids)}; {FORCE_HINT}"
+    return f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}"
+
+
+def _describe_hidden_change(quorum: Quorum, reports: Sequence[Report], evidence: Evidence | None) -> str | None:
+    """Return why these disks may all predate a change to more replicas, of which more may have lost writes.
+
+    A trusted replica has the first entry of such a change, and so has at least one among all replicas. Otherwise only
+    the witnesses can tell.
+    """
+    replica_ids = quorum.id_sets[-1]
+    present = [report for report in reports if report.replica_id in replica_ids]
+    if len(replica_ids) >= MAX_REPLICA_COUNT or len(present) == len(replica_ids):
+        return None
+    if evidence is None or any(report.is_trusted for report in present):
+        return None
+    absent = _format_absent(replica_ids, reports)
+    if evidence.max_roster_count > len(replica_ids):
+        return (
+            f"waiting for {absent}, because a roster has {evidence.max_roster_count} coordinators, and the restarted "
+            f"ones may have disks from before that change; {FORCE_HINT}"
+        )
+    if not evidence.has_quorum:
+        return f"waiting for {absent} or for the hospitals, because the other coordinators have restarted; {FORCE_HINT}"
+    return None
 
 
 def build_permit(kept: Report, reports: Sequence[Report]) -> ForcePermit:
@@ -161,9 +217,9 @@ def build_permit(kept: Report, reports: Sequence[Report]) -> ForcePermit:
     return ForcePermit(kept.local.lineage.head_model_position, listed, is_required)
 
 
-def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], permit: ForcePermit) -> str | None:
+def find_force_problem(roster_ids: frozenset[int], reports: Sequence[Report], permit: ForcePermit) -> str | None:
     """Return why a forced generation of `reports` is impossible, or would not do what the operator was shown."""
-    if isinstance(decision := decide_recovery(replica_ids, reports, is_forced=True), RecoveryWait):
+    if isinstance(decision := decide_recovery(roster_ids, reports, is_forced=True), RecoveryWait):
         return decision.reason
     source = select_source(reports := list_responsive(reports))
     if source.local.lineage.head_model_position != permit.kept:

@@ -11,13 +11,8 @@ from padsum.replication.machine.effects import AcquireTerm, CollectEvidence, Eff
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.proposer import Proposer
-from padsum.replication.machine.recovery import (
-    RecoveryWait,
-    decide_recovery,
-    find_force_problem,
-    get_majority,
-    list_responsive,
-)
+from padsum.replication.machine.quorum import Quorum
+from padsum.replication.machine.recovery import RecoveryWait, decide_recovery, find_force_problem, list_responsive
 from padsum.replication.messages import Append, ForcePermit, Generation, LocalState, Proposal, Report
 from padsum.replication.records import Ballot, LogPosition
 
@@ -160,7 +155,7 @@ class ReplicaMachine:
         """Permit, for FORCE_DURATION_S, a generation that may lack committed entries. Or return why not."""
         if (leader := self._find_unvetoed_leader(self.view)) is not None:
             return f"coordinator {leader.replica_id} leads, and no hospital contradicts its log"
-        if (problem := find_force_problem(self._replica_ids, self.view.reports, permit)) is None:
+        if (problem := find_force_problem(self.view.roster_ids, self.view.reports, permit)) is None:
             self._permit = permit
             self.context.start_timer("force", FORCE_DURATION_S)
         return problem
@@ -188,6 +183,7 @@ class ReplicaMachine:
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
         is_stored = not self._must_save_promise(local)
         is_willing = local.can_dial and not self.is_stopping and "resigned" not in context.timers
+        is_willing = is_willing and (not local.replica_counts or self._replica_id < local.replica_counts[0])
         is_using_disk = WriteLog.slot in context.operations or CollectEvidence.slot in context.operations
         role = self.leader
         head, head_ballot = (role.head, role.head_ballot) if role and role.is_ready else (LogPosition(), Ballot())
@@ -217,9 +213,18 @@ class ReplicaMachine:
             lacks_voters=self.leader is not None and self.leader.lacks_voters,
             waiting_for=self._waiting_for,
         )
-        majority, timeout_s = get_majority(len(self._replica_ids)), observation.failure_timeout_s
-        down_ids, held_positions = observation.down_ids, observation.held_positions
-        return View(self._replica_ids, majority, own, (own, *peers), down_ids, timeout_s, held_positions)
+        roster_ids = frozenset(range(count)) if (count := observation.roster_count) else self._replica_ids
+        newest = own if role else max((own, *peers), key=lambda report: report.local.last_ballot)
+        return View(
+            Quorum.from_report(newest, roster_ids),
+            roster_ids,
+            observation.target_count or len(roster_ids),
+            own,
+            (own, *peers),
+            observation.down_ids,
+            observation.failure_timeout_s,
+            observation.held_positions,
+        )
 
     def _run_step(self, view: View) -> None:
         self._is_trusted = self._is_trusted or self._has_proven_log(view)
@@ -281,8 +286,8 @@ class ReplicaMachine:
     def _is_forgotten(self, view: View) -> bool:
         """Return whether a majority follows a leader of a lower generation than this replica's, from old disks."""
         number = view.own.generation_number
-        follower_count = sum(item.leader_id is not None and item.generation_number < number for item in view.reports)
-        return follower_count >= view.majority
+        followers = [item for item in view.reports if item.leader_id is not None and item.generation_number < number]
+        return bool(followers) and Quorum.from_report(followers[0], view.roster_ids).is_reached_by(followers)
 
     def _has_proven_log(self, view: View) -> bool:
         """A forced generation proves nothing until its first entry, which accounts for the entries that it lacks."""
@@ -344,7 +349,7 @@ class ReplicaMachine:
         """Take the next term if a majority of the voters hears no leader, and no better candidate has done so."""
         reports = [report for report in view.reports if report.generation == generation and report.leader_id is None]
         excluded_ids = () if generation.basis == "forced" else view.own.local.excluded_id_sets[0]
-        if view.own.is_candidate and sum(item.replica_id not in excluded_ids for item in reports) >= view.majority:
+        if view.own.is_candidate and view.quorum.is_reached({item.replica_id for item in reports} - {*excluded_ids}):
             etcd_leader_id = view.own.local.etcd_leader_id
             reports.sort(key=partial(_get_candidate_order, etcd_leader_id))
             rank = [report.replica_id for report in reports if report.is_candidate].index(self._replica_id)
@@ -357,15 +362,15 @@ class ReplicaMachine:
 
     def _may_elect(self, view: View) -> bool:
         """Return whether an existing generation may still elect a leader."""
-        is_leaderless = sum(report.leader_id is None for report in view.reports) >= view.majority
+        is_leaderless = view.quorum.is_reached_by(report for report in view.reports if report.leader_id is None)
         if is_leaderless and self.context.has_lasted("election", ELECTION_TIMEOUT_FACTOR * view.failure_timeout_s):
             return False
         for number in {report.generation_number for report in view.reports} - {0}:
-            members = [report.local for report in view.reports if report.generation_number == number]
+            members = [report for report in view.reports if report.generation_number == number]
             # Until its first entry, a generation's etcd cluster has only the bootstrap member.
-            is_new = all(local.last_ballot.generation != number for local in members)
-            is_bootstrapped = is_new and any(local.is_etcd_running for local in members)
-            if sum(is_bootstrapped or local.etcd_member_id is not None for local in members) >= view.majority:
+            is_new = all(item.local.last_ballot.generation != number for item in members)
+            is_bootstrapped = is_new and any(item.local.is_etcd_running for item in members)
+            if view.quorum.is_reached_by(item for item in members if is_bootstrapped or item.local.etcd_member_id):
                 return True
         # The peers' reports may predate the installation. Acting on them would replace each generation at once.
         return "installed" in self.context.timers
@@ -407,13 +412,13 @@ class ReplicaMachine:
     def _recover_log(self, view: View) -> str:
         """Propose a generation if this replica has the newest log. Return what the recovery waits for."""
         permit = self._permit
-        if permit is not None and (problem := find_force_problem(view.replica_ids, view.reports, permit)):
+        if permit is not None and (problem := find_force_problem(view.roster_ids, view.reports, permit)):
             if not self.is_stalled:
                 self._stop_proposing()
                 return problem
             permit = None
         reports = [report for report in view.reports if permit is not None or report.leader_id is None]
-        decision = decide_recovery(view.replica_ids, reports, is_forced=permit is not None)
+        decision = decide_recovery(view.roster_ids, reports, is_forced=permit is not None)
         if isinstance(decision, RecoveryWait):
             self._stop_proposing()
             return decision.reason
