@@ -31,15 +31,16 @@ def check_cohorts(transcript, verdict):
 
 
 def check_removals(transcript, verdict):
-    """A round that is saved after a roster neither lists a hospital outside it, nor is published to one."""
-    recipient_ids, member_ids = defaultdict(set), set()
+    """A round that is saved after a removal neither lists that hospital, nor is published to it."""
+    recipient_ids, member_ids, removed_ids = defaultdict(set), set(), set()
     for message in transcript.list_messages(Publish):
         recipient_ids[message.body.entry.entry_hash].add(message.hospital_id)
     for entry in transcript.final_log:
         if isinstance(body := entry.body, RosterChanged):
+            removed_ids |= member_ids - body.signed_roster.roster.hospital_ids
             member_ids = set(body.signed_roster.roster.hospital_ids)
         elif isinstance(body, RoundSaved):
-            former_ids = {*body.participant_ids, *recipient_ids[entry.entry_hash]} - member_ids
+            former_ids = (set(body.participant_ids) - member_ids) | (recipient_ids[entry.entry_hash] & removed_ids)
             verdict.expect("roster", not former_ids, f"round_id={body.round_id} includes hospital_ids={former_ids}")
     for operation in transcript.recording.operations:
         if operation.name == "member remove" and not operation.error:

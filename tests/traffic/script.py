@@ -43,7 +43,7 @@ class Script:
         """The seed fixes the order of the steps. Their times and targets also depend on the cluster."""
         commands = [self.back_up_and_prune, self.prune, self.read_models, self.update_job] * 2
         commands += [self.pause_job, self.start_short_job, self.replace_job, self.change_leader, self.pause_site]
-        commands += [self.change_members] * 2
+        commands += [self.change_members, self.change_members, self.replace_key, self.rotate_authority]
         disruptions = [self.wipe_disk, self.restore_old_disk, self.fail_reads, self.fail_reads]
         disruptions += [self.restart_coordinators, self.restore_majority, self.restore_all, self.restore_old_disks]
         ends_at = self._harness.started_at + duration_s
@@ -168,6 +168,14 @@ class Script:
             for path in directory.glob("hospital-*"):
                 if path.name not in nodes:
                     self._harness.start_added_node(path.name)
+
+    async def replace_key(self):
+        node = self._generator.choice(self._list_hospitals())
+        with self._hold_killed([node], "new key at"):
+            await self._change_roster("member replace-key", node.name)
+
+    async def rotate_authority(self):
+        await self._change_roster("authority rotate")
 
     async def _change_roster(self, name, *arguments, **fields):
         async def is_published():
