@@ -10,6 +10,7 @@ from padsum.bench.jobs import list_jobs
 from padsum.bench.provision import build_job_specs
 from padsum.clock import get_monotonic_time
 from padsum.config.toml import build_table, encode_table
+from padsum.replication.errors import RestartRequestedError
 from tests.traffic.cluster import MAX_ADDED_HOSPITAL_COUNT
 from tests.traffic.commands import Operator, is_running
 from tests.traffic.recording import read_disk
@@ -77,8 +78,9 @@ class Script:
         await operator.back_up(is_required=True)
         await operator.wait_for_replicas()
         for crash in self._harness.crashes:
-            # A daemon that cannot read its files at its start exits.
-            if not (crash.node_name in self._read_error_names and "Input/output error" in crash.log_tail):
+            # A daemon exits if it cannot read its files at its start. Under the harness, `padsum restart` exits too.
+            has_read_error = crash.node_name in self._read_error_names and "Input/output error" in crash.log_tail
+            if not has_read_error and RestartRequestedError.__name__ not in crash.log_tail:
                 error = f"{crash.node_name} exited with code {crash.exit_code}: {crash.log_tail}"
                 operator.record_operation("keep running", get_monotonic_time(), error=error, is_required=True)
 
