@@ -54,19 +54,32 @@ The tap runs inside the daemon, so it would not notice a second TLS library. The
 - A WebSocket can start on a connection that has carried a health request. Missing that lost 77% of the key, and the check failed as it should.
 - A search for 8-byte pieces of updates missed a planted leak on some runs: noisy updates have about 2 bits per value, and such pieces had been filtered out. It now compares 32-byte blocks.
 - A finished job keeps the status `running`, so seed 3 waited twice for its next round.
+- A hospital that joins a job on the whole roster catches up through sums from before its admission. The roster rule reported that in seed 5; it now concerns only removed hospitals.
+- Under the harness, `padsum restart` ends the process and the harness starts it again. Seed 6 took that for four crashes.
 
 ## Runs
 
 On a shared machine with 32 cores and a load of 50 to 110. Each run has 18 hospitals and four jobs at its start.
 
-| Seed | Settings | Saved rounds | Uploads | Result |
-|---|---|---|---|---|
-| 1 | 1 aggregator node | 381 | 5,795 | pass |
-| 2 | | 631 | 9,644 | pass |
-| 3 | 1 aggregator node | 2,621 | 40,312 | pass, but for the checker's wait for a finished job |
-| 4 | devices, fast job at 0.25 s | 313 | 5,023 | no violation of P1 to P7; find 1 |
+| Seed | Settings | Saved rounds | Uploads | Timed faults | Disruptions | Losses of a majority | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | 60 s, 1 aggregator node | 381 | 5,795 | 8 | 4 | 0 | pass |
+| 2 | | 631 | 9,644 | 32 | 11 | 3 | pass |
+| 3 | 1 aggregator node | 2,621 | 40,312 | 35 | 10 | 2 | only the checker's wait for a finished job |
+| 4 | devices, fast job at 0.25 s; ended early | 313 | 5,023 | 42 | 5 | 1 | find 1; P1 to P7 held |
+| 5 | real X-rays and trainer, 5 coordinators | 837 | 12,717 | 35 | 5 | 3 | only the checker's roster rule; passes the corrected one |
+| 6 | 5 coordinators, a queue | 620 | 10,133 | 33 | 9 | 2 | only the checker's rule on exits |
+| 9 | a queue, a replaced key, a rotation of the authority | 780 | 12,178 | 34 | 10 | 3 | pass |
+
+Saved rounds include those that a recovery has given up. A disruption is a restart, a read error, a new key, or an old, empty or restored disk at coordinators.
+The script gained steps between the runs, so a seed now gives another run. No run has shown lost data or a wrong answer.
+
+Besides the errors that the tests plant in a recording, two were planted in a copy of the daemons, to test the tap itself. Without the fsync in `write_durably`,
+all 160 rounds violated P3. A `Publish` to holders in place of `LogHead` gave four violations of the cohort rule.
 
 ## Finds
 
 1. With standard devices and shared capacity, an overloaded job with tiny pads starved a paced job that was below its share: 0 rounds in 130 s without any fault.
-   A pad of 72 bytes takes 640 bytes of device key. The check's own fast job runs at 2 s with devices, so that it tests the promises and not an overload.
+   A pad of 72 bytes takes 640 bytes of device key. The check's own fast job runs at 2 s with devices, so that it tests the promises and not an overload. The scheduler now counts such a pad at its real cost.
+2. After a member of a cohort is removed, `job start` refuses that cohort's `hospital_ids`. The commands that `recover` prints to continue a job keep those IDs, so they fail too, by a reading of
+   `operations/continuation.py`. The error names the hospital, and `--set hospital_ids=...` helps.
