@@ -49,6 +49,21 @@ def test_spread_uses_every_link_and_direct_mode_undoes_it():
     assert apply_moves(balancer, COORDINATORS, False)[LEADER] == 39
 
 
+def test_busy_leader_gives_up_its_share_at_once_and_takes_it_back_late():
+    balancer = create_balancer(40, lambda _: dict.fromkeys(COORDINATORS, 0.02))
+    moves, cpu_time, leader_loads = SessionMigrations(balancer, 0.0), 0.0, []
+    # One burst, then a saturated thread, the same thread without hospitals, and an idle one.
+    for tick, share in enumerate([1.0] * 15 + [0.1] * 85 + [0.9] * 100 + [0.4] * 600 + [0.1] * 400):
+        balancer.record_cpu_time(cpu_time := cpu_time + share / 10, tick / 10)
+        moves.plan_moves(COORDINATORS, True, 40, range(40), tick / 10)
+        for hospital_id, name in moves.pop_due_moves(range(40), set(), True, tick / 10).items():
+            moves.handle_session(hospital_id, name)
+        leader_loads.append(Counter(balancer.names.values())[LEADER])
+    assert min(leader_loads[:100]) > 10
+    assert not any(leader_loads[125:1100])
+    assert leader_loads[-1] > 10
+
+
 def test_large_roster_uses_near_aggregators_evenly_and_spares_the_leader():
     regions = {f"aggregator-{index}": index % 3 for index in range(6)} | {LEADER: 0}
     balancer = create_balancer(600, lambda key: {name: 0.001 + 0.06 * (key % 3 != r) for name, r in regions.items()})

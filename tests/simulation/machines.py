@@ -240,6 +240,7 @@ class CoordinatorMachine(Machine):
             get_traffic_bytes=lambda: (0, 0),
             probe_bytes=0,
             get_busy_time=lambda: 0.0,
+            get_thread_time=lambda: 0.0,
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
         )

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
@@ -44,6 +45,7 @@ class CoordinatorEnvironment(Environment):
     create_model: Callable[[CoordinatorConfig, JobSpec], Model] = create_configured_model
     load_model: Callable[[bytes], GlobalModel] = load_model
     checkpoint_period: int = CHECKPOINT_PERIOD
+    get_thread_time: Callable[[], float] = time.thread_time
 
 
 class Coordinator:
@@ -152,6 +154,7 @@ class Coordinator:
                 self._config.name,
                 self.hospitals.links.values(),
                 self._loading.errors,
+                self._environment.get_thread_time,
             )
             try:
                 with self.replica.memory.attach_leader(leader):

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
@@ -22,6 +22,10 @@ SLOW_MARGIN_S = 0.25
 LOAD_TOLERANCE = 0.05
 REPLICATION_LOAD = 2
 FAR_LOAD_FRACTION = 0.5
+# Once the leader's one thread runs for the first share of the time, it relays no hospital that another aggregator can
+# take. That lasts until the share has been below the second for CPU_BOUND_TIMEOUT_S.
+CPU_BOUND_SHARES = (0.6, 0.25)
+CPU_BOUND_TIMEOUT_S = 30.0
 
 
 @dataclass
@@ -41,14 +45,29 @@ class Balancer:
         self.round_trips_s: dict[int, Mapping[str, float]] = {}
         # None until it has been measured; hospitals then stay where an earlier leader has put them.
         self.is_upload_bound: bool | None = None
+        self.is_cpu_bound = False
         self._own_name = own_name
         self._aggregator_count = aggregator_count
         self._verdict: tuple[bool, float] | None = None
         self._collected_at: float | None = None
         self._slowness: dict[str, _Slowness] = {}
+        # The times and the thread's CPU times, back to PERSISTENCE_S ago.
+        self._cpu_samples: deque[tuple[float, float]] = deque()
+        self._busy_at = -math.inf
 
     def is_slow(self, name: str, now: float) -> bool:
         return name in self._slowness and now < self._slowness[name].avoided_until
+
+    def record_cpu_time(self, cpu_time: float, now: float) -> None:
+        """`cpu_time` is the total of the thread that runs the leader."""
+        samples = self._cpu_samples
+        samples.append((now, cpu_time))
+        while len(samples) > 1 and samples[1][0] <= now - PERSISTENCE_S:
+            samples.popleft()
+        share = (cpu_time - samples[0][1]) / max(now - samples[0][0], PERSISTENCE_S)
+        if share > CPU_BOUND_SHARES[self.is_cpu_bound]:
+            self._busy_at = now
+        self.is_cpu_bound = self._aggregator_count is None and now < self._busy_at + CPU_BOUND_TIMEOUT_S
 
     def estimate_load(self, upload_bytes: int, link_round_trips_s: Mapping[str, float]) -> None:
         """Spread unpaced rounds before any measurement if even a fast link would need long for their uploads."""
@@ -120,7 +139,8 @@ class Balancer:
         loads = Counter(self.names.values())
         # A follower also receives the masked sum and the aggregate. In a large roster, the leader's CPU is the limit.
         loads.update(dict.fromkeys((name for name in names if name.startswith("coordinator")), REPLICATION_LOAD))
-        loads[self._own_name] += hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names) - 1
+        spares_leader = self.is_cpu_bound or hospital_count >= LARGE_ROSTER_SIZE
+        loads[self._own_name] += hospital_count if spares_leader else len(names) - 1
         return names, loads
 
     def _get_relay_cost(self, link_round_trips_s: Mapping[str, float]) -> float:

@@ -178,6 +178,9 @@ class Dispatcher:
             case messages.Received(_, hospital_id, message):
                 self._handle_message(hospital_id, message, now, None)
 
+    def record_cpu_time(self, cpu_time: float, now: float) -> None:
+        self._balancer.record_cpu_time(cpu_time, now)
+
     def handle_tick(self, session_timeout_s: float, now: float) -> None:
         """Call this every `traffic_interval_s`. The sessions of a silent aggregator are at least as silent."""
         leader, silences_s, sending_ids = self._leader, {}, self._assembler.get_sending_ids(now)

@@ -29,7 +29,8 @@ class SessionMigrations:
         self.targets: dict[int, str] = {}
         self._balancer = balancer
         self._usable_names: Collection[str] = ()
-        self._is_load_balanced: bool | None = None
+        # Whether the hospitals are spread, and whether that spares the leader.
+        self._mode: tuple[bool | None, bool] = None, False
         self._is_due = False
         self._moving_ids: set[int] = set()
         self._next_plan_at = self._redirected_at = self._timeout_at = -math.inf
@@ -52,13 +53,14 @@ class SessionMigrations:
         responsive_ids: Container[int],
         now: float,
     ) -> None:
-        """Hospitals leave an unusable aggregator at once, and follow a change of `is_load_balanced` too."""
+        """Hospitals leave an unusable aggregator at once, and follow a change of the mode too."""
         if self._moving_ids:
             return
-        is_urgent = is_load_balanced != self._is_load_balanced
+        mode = is_load_balanced, bool(is_load_balanced) and self._balancer.is_cpu_bound
+        is_urgent = mode != self._mode
         if is_urgent or usable_names != self._usable_names or (self.is_outdated and now >= self._next_plan_at):
             self.targets = self._balancer.plan_moves(usable_names, is_load_balanced, hospital_count)
-            self._usable_names, self._is_load_balanced = usable_names, is_load_balanced
+            self._usable_names, self._mode = usable_names, mode
             self.is_outdated, self._next_plan_at = (
                 False,
                 now + max(PLANNING_INTERVAL_S, hospital_count / PLANNED_HOSPITALS_PER_S),
