@@ -32,6 +32,13 @@ async def test_full_record_forgets_only_ids_older_than_the_retention(tmp_path):
     assert len(list(tmp_path.iterdir())) == 3
 
 
+def test_every_id_stays_refused_while_the_filter_grows(tmp_path):
+    record = SeenKeyIds(tmp_path, retention_s=900, segment_id_count=8)
+    for count in range(5, 100, 5):
+        assert record._admit_batch([(1, build_ids(range(count - 5, count)))]) == [True]
+        assert not any(record._admit_batch([(1, build_ids([number])) for number in range(count)]))
+
+
 def test_unknown_format_is_refused_by_name(tmp_path):
     (tmp_path / "000000000000.ids").write_bytes(b"padsum seen key IDs, version 3\n" + bytes(8))
     with pytest.raises(PadsumError, match="version 3"):

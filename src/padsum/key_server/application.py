@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
+from weakref import WeakKeyDictionary
 
 import msgspec
 from aiohttp import WSMsgType, web
@@ -41,21 +42,28 @@ def create_application(
 ) -> web.Application:
     batch_calls = BatchApi(service).calls
 
+    # By TLS session: its peer, and the last roster that has admitted that peer.
+    identities = WeakKeyDictionary[Session, Identity]()
+    admitting_rosters = WeakKeyDictionary[Session, SignedRoster]()
+
     def authorize_hospital(identity: Identity, session: Session) -> int:
-        # The check runs for each call, so a removal also ends access over connections that are already open.
-        if identity.role != "hospital" or membership.signed_roster.find_refusal(
-            identity.node_id, session.peer_key_digest
-        ):
-            raise ApiError(401, f"{identity} is not a hospital of roster version={membership.roster.version}")
+        # The check runs for each roster, so a removal also ends access over connections that are already open.
+        if admitting_rosters.get(session) is not (signed_roster := membership.signed_roster):
+            if identity.role != "hospital" or signed_roster.find_refusal(identity.node_id, session.peer_key_digest):
+                raise ApiError(401, f"{identity} is not a hospital of roster version={membership.roster.version}")
+            admitting_rosters[session] = signed_roster
         return identity.node_id
 
     def authorize_request(request: web.Request) -> None:
-        try:
-            identity = get_peer_identity(request.get_extra_info("peercert"))
-        except IdentityError as error:
-            raise ApiError(401, str(error)) from None
+        session = request.get_extra_info("ssl_object")
+        if session is None or (identity := identities.get(session)) is None:
+            try:
+                identity = get_peer_identity(request.get_extra_info("peercert"))
+            except IdentityError as error:
+                raise ApiError(401, str(error)) from None
+            identities[session] = identity
         if request.path not in _UNRESTRICTED_PATHS:
-            request[HOSPITAL_ID] = authorize_hospital(identity, request.get_extra_info("ssl_object"))
+            request[HOSPITAL_ID] = authorize_hospital(identity, session)
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:

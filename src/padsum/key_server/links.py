@@ -39,6 +39,7 @@ class LinkTable:
         # The sorted codes of the links, and the first pool of each. The last element is a sentinel for searches.
         self._link_codes = np.array([_ID_LIMIT**2], np.intp)
         self._first_pools = np.array([NO_POOL], np.intp)
+        self._single_pools: dict[tuple[int, int], Indexes] = {}
         self._pools = PoolTable(supply.lifetime_s)
         # By pool.
         self._end_ids = np.zeros((0, 2), np.intp)
@@ -71,7 +72,7 @@ class LinkTable:
         first_pools = np.empty(len(link_codes), np.intp)
         first_pools[~is_new] = self._first_pools[is_kept]
         first_pools[is_new] = len(self._pools) + self._pools_per_link * np.arange(new_count)
-        self._link_codes, self._first_pools = link_codes, first_pools
+        self._link_codes, self._first_pools, self._single_pools = link_codes, first_pools, {}
 
         new_codes = link_codes[is_new].repeat(self._pools_per_link)
         pool_rate = self.supply.rate_bytes_per_s / self._pools_per_link
@@ -88,7 +89,14 @@ class LinkTable:
 
     def find_pools(self, sender_id: int, recipient_ids: Sequence[int]) -> Indexes:
         """Return the pool from `sender_id` to each recipient, or NO_POOL where this shard has no such link."""
-        return self._find_pools(sender_id, np.asarray(recipient_ids, np.intp))
+        if len(recipient_ids) != 1:
+            return self._find_pools(sender_id, np.asarray(recipient_ids, np.intp))
+        # Each standard call names one link, and the search would be a tenth of its CPU time.
+        if (pools := self._single_pools.get(ends := (sender_id, recipient_ids[0]))) is None:
+            pools = self._find_pools(sender_id, np.asarray(recipient_ids, np.intp))
+            if pools[0] != NO_POOL:
+                pools.flags.writeable, self._single_pools[ends] = False, pools
+        return pools
 
     def set_rates(self, rates: Mapping[Link, float]) -> None:
         """Change the links' rates in bytes/s from now on. Key in stock keeps its age. Unknown links are ignored."""

@@ -3,9 +3,9 @@
 import asyncio
 import math
 import ssl
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -33,9 +33,8 @@ from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.scheduling.slow_links import SLOW_LATENCY_S
 from padsum.scheduling.stock import LinkStock
+from padsum.tasks import gather_results
 from padsum.transport.tls import Credentials
-
-Result = TypeVar("Result")
 
 SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
 # The period of the background work with buffered links, and of reports that carry no payload.
@@ -191,7 +190,7 @@ class KeyClient:
             source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash)
             for source, group in self._group_peers(peer_ids).items()
         ]
-        return self._merge_pads(await _gather_results(requests))
+        return self._merge_pads(await gather_results(requests))
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
         """Fetch this hospital's copy of the pad that each peer drew. `references` has each `Pad.reference` by peer."""
@@ -199,7 +198,7 @@ class KeyClient:
             source.fetch_pads(round_id, {peer_id: references[peer_id] for peer_id in group}, size_bytes)
             for source, group in self._group_peers(references).items()
         ]
-        return self._merge_pads(await _gather_results(requests))
+        return self._merge_pads(await gather_results(requests))
 
     async def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None:
         """Have the undelivered copies of a round destroyed, without waiting. No holder may still need them."""
@@ -215,7 +214,7 @@ class KeyClient:
             # A hospital that reports no link still reports its capacity groups.
             groups = {source: groups.get(source, []) for source in self._peer_ids_by_source}
         group_bytes: dict[str, float] = {}
-        results = await _gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
+        results = await gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
         # Indexed by peer ID.
         size = max(peer_ids, default=0) + 1
         stock_bytes, rates, outgoing_bytes = np.zeros(size), np.zeros(size), np.full(size, np.nan)
@@ -278,15 +277,16 @@ class KeyClient:
         self._demand.max_buffer_bytes = MAX_BUFFER_BYTES // max(len(self._buffered_links), 1)
 
     def _build_payloads(self, now: float) -> list[dict[int, bytes]]:
-        """Return the due payloads by peer, split into at least one report."""
+        """Return the due payloads of the links that were just polled, by peer, split into at least one report."""
         reports: list[dict[int, bytes]] = [{}]
         size_bytes = 0
-        for peer_id, link in self._buffered_links.items():
-            if (payload := link.build_payload(self._demand.min_lifetime_s, now)) is not None:
+        sources = (source for source in self._peer_ids_by_source if isinstance(source, StandardSource))
+        for peer in (peer for source in sources for peer in source.polled_peers):
+            if (payload := peer.link.build_payload(self._demand.min_lifetime_s, now)) is not None:
                 if size_bytes > TARGET_REPORT_BYTES:
                     reports.append({})
                     size_bytes = 0
-                reports[-1][peer_id] = payload
+                reports[-1][peer.peer_id] = payload
                 size_bytes += len(payload)
         return reports
 
@@ -385,8 +385,3 @@ async def _read_warnings(endpoint: Endpoint) -> None:
             endpoint.problems.report_problem(cause, warnings[cause])
         else:
             endpoint.problems.clear_problem(cause)
-
-
-async def _gather_results(requests: Sequence[Awaitable[Result]]) -> list[Result]:
-    """Like `asyncio.gather`, but without a task for a single request."""
-    return [await requests[0]] if len(requests) == 1 else await asyncio.gather(*requests)

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
+from padsum.keys.bloom_filter import BloomFilter, Locations, Words
 
 # The false alarm probability of one comparison is at most 2^-FALSE_ALARM_BITS.
 FALSE_ALARM_BITS = 64
@@ -31,17 +32,12 @@ HISTORY_SEGMENT_LENGTH = 32_768
 MIN_SEGMENT_COUNT = 8
 MIN_DEVICE_SEGMENT_COUNT = 128
 MAX_RECORDED_BATCH_COUNT = 64
-# The bits of a Bloom filter per fingerprint of those segments.
-FILTER_BITS_PER_FINGERPRINT = 32
 # A link whose key has failed is not used for this long, and is then tested again.
 QUARANTINE_S = 60.0
 
 Bytes = NDArray[np.uint8]
-Words = NDArray[np.uint64]
 Indexes = NDArray[np.intp]
 Mask = NDArray[np.bool_]
-
-_TWO_BIT_MASKS = np.array([1 << index // 64 | 1 << index % 64 for index in range(4096)], np.uint64)
 
 
 class HealthTests:
@@ -149,11 +145,7 @@ def _view_words(data: Bytes) -> Words:
 
 
 class _FingerprintHistory:
-    """Segments of fingerprints. They stay in memory, since they derive from pads.
-
-    Bloom filters spare nearly all new fingerprints the search of the segments. A fingerprint's four bits lie in one
-    word, so that a look-up costs one cache miss.
-    """
+    """Segments of fingerprints. They stay in memory, since they derive from pads."""
 
     def __init__(self, retention_s: float) -> None:
         self._retention_s = retention_s
@@ -163,9 +155,7 @@ class _FingerprintHistory:
         # The next segment, unsorted.
         self._recent_bytes = bytearray()
         # The last filter covers that and the latest `_filtered_count` full segments, and the other the rest.
-        word_count = self._min_segment_count * HISTORY_SEGMENT_LENGTH * FILTER_BITS_PER_FINGERPRINT // 64
-        self._index_bits = (word_count - 1).bit_length()
-        self._filters: deque[Words] = deque([np.zeros(2**self._index_bits, np.uint64)], maxlen=2)
+        self._filters = deque([BloomFilter(self._min_segment_count * HISTORY_SEGMENT_LENGTH)], maxlen=2)
         self._filtered_count = 0
 
     @property
@@ -176,27 +166,22 @@ class _FingerprintHistory:
 
     def match_fingerprints(self, fingerprints: Words) -> Mask:
         """Return which fingerprints are present."""
-        return self._search_segments(fingerprints, *self._locate_bits(fingerprints))
+        return self._search_segments(fingerprints, self._filters[-1].locate_bits(fingerprints))
 
     def add_fingerprints(self, fingerprints: Words) -> Mask:
         """Return which fingerprints were present. Those are kept for as long as new ones."""
-        indexes, masks = self._locate_bits(fingerprints)
-        is_present = self._search_segments(fingerprints, indexes, masks)
-        np.bitwise_or.at(self._filters[-1], indexes, masks)
+        locations = self._filters[-1].locate_bits(fingerprints)
+        is_present = self._search_segments(fingerprints, locations)
+        self._filters[-1].set_bits(locations)
         self._recent_bytes += fingerprints.tobytes()
         if len(self._recent_bytes) >= HISTORY_SEGMENT_LENGTH * fingerprints.itemsize:
             self._close_segment()
         return is_present
 
-    def _locate_bits(self, fingerprints: Words) -> tuple[Indexes, Words]:
-        """Return the word index and the mask of each fingerprint, from its high bits."""
-        values = (fingerprints >> 64 - 24 - self._index_bits).view(np.int64)
-        return values >> 24, _TWO_BIT_MASKS.take(values & 4095) | _TWO_BIT_MASKS.take(values >> 12 & 4095)
-
-    def _search_segments(self, fingerprints: Words, indexes: Indexes, masks: Words) -> Mask:
-        is_present: Mask = self._filters[0].take(indexes) & masks == masks
+    def _search_segments(self, fingerprints: Words, locations: Locations) -> Mask:
+        is_present = self._filters[0].match_bits(locations)
         if len(self._filters) > 1:
-            is_present |= self._filters[1].take(indexes) & masks == masks
+            is_present |= self._filters[1].match_bits(locations)
         if len(candidates := fingerprints[is_present]):
             recent = np.frombuffer(self._recent_bytes, np.uint64)
             is_found = np.isin(candidates, recent[np.isin(recent, candidates, kind="sort")], kind="sort")
@@ -213,7 +198,7 @@ class _FingerprintHistory:
             segments.popleft()
         self._filtered_count += 1
         if self._filtered_count >= len(segments):
-            self._filters.append(np.zeros(2**self._index_bits, np.uint64))
+            self._filters.append(BloomFilter(self._filters[-1].capacity))
             self._filtered_count = 0
 
 

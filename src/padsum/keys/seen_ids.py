@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
+from padsum.keys.bloom_filter import BloomFilter
 from padsum.keys.wire import split_key_ids
 from padsum.storage import (
     append_durably,
@@ -71,6 +72,9 @@ class SeenKeyIds:
         self._has_urgent_ids = asyncio.Event()
         remove_temporary_files(directory)
         self._segments = [_read_segment(path) for path in list_directory(directory, "*.ids")]
+        # It covers all segments, and `_filtered_count` fingerprints with those of evicted ones.
+        self._filter: BloomFilter | None = None
+        self._filtered_count = 0
 
     async def admit_keys(self, peer_id: int, key_ids: bytes, is_urgent: bool = True) -> bool:
         """Record the IDs durably, and return whether all were new. Raise OSError if the disk fails."""
@@ -102,14 +106,31 @@ class SeenKeyIds:
     def _admit_batch(self, batch: Sequence[tuple[int, bytes]]) -> list[bool]:
         per_peer = [_compute_fingerprints(peer_id, key_ids) for peer_id, key_ids in batch]
         fingerprints, inverse, counts = np.unique(np.concatenate(per_peer), return_inverse=True, return_counts=True)
-        is_seen = np.zeros(len(fingerprints), np.bool_)
-        for segment in self._segments:
-            nearest = segment.fingerprints.take(segment.fingerprints.searchsorted(fingerprints), mode="clip")
-            is_seen |= nearest == fingerprints
+        bloom_filter = self._prepare_filter(len(fingerprints))
+        is_seen = bloom_filter.match_bits(locations := bloom_filter.locate_bits(fingerprints))
+        bloom_filter.set_bits(locations)
+        if len(candidates := fingerprints[is_seen]):
+            is_found = np.zeros(len(candidates), np.bool_)
+            for stored in (segment.fingerprints for segment in self._segments):
+                is_found |= stored.take(stored.searchsorted(candidates), mode="clip") == candidates
+            is_seen[is_seen.nonzero()] = is_found
         self._append_fingerprints(fingerprints[~is_seen])
+        if len(fingerprints) == len(inverse) and not is_seen.any():
+            return [True] * len(batch)
         batch_indexes = np.repeat(np.arange(len(batch)), [len(each) for each in per_peer])
         repeated_indexes = set(batch_indexes[(is_seen | (counts > 1))[inverse]].tolist())
         return [index not in repeated_indexes for index in range(len(batch))]
+
+    def _prepare_filter(self, added_count: int) -> BloomFilter:
+        """Return the filter, rebuilt if it has no capacity for `added_count` further fingerprints."""
+        if self._filter is None or self._filtered_count + added_count > self._filter.capacity:
+            stored_count = sum(len(segment.fingerprints) for segment in self._segments)
+            bloom_filter = BloomFilter(max(3 * (stored_count + added_count) // 2, self._segment_id_count))
+            for segment in self._segments:
+                bloom_filter.set_bits(bloom_filter.locate_bits(segment.fingerprints))
+            self._filter, self._filtered_count = bloom_filter, stored_count
+        self._filtered_count += added_count
+        return self._filter
 
     def _append_fingerprints(self, fingerprints: NDArray[np.uint64]) -> None:
         while len(fingerprints):
