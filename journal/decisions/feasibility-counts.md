@@ -41,3 +41,5 @@ With `hospital_level = "off"`, half of the squared norm goes to the numbers of p
 By calculation, a range of 10,000 patients per site would already have given a noise of 100 with 14 labels, and one of a million 2,000. So a number is cut into seven segments, each four times as long as the last and scaled down as much.
 One patient still moves only one of them. The decoder stops after the first segment whose sum shows that no hospital has filled it. The noise is then 3 patients for a rare single label, 9 with 14 labels,
 and at most about a tenth of a large total. A site counts for at most 2.8 million patients.
+
+At first the answers kept their short rise under `"off"`, and with half of the norm they were noisier than by default: a cluster of 12 reported 5 (0 to 11) for a true 12. They now rise over a tenth of `min_cases`, up to 10 cases.

@@ -39,7 +39,7 @@ def test_table_gives_each_spelling_its_code(tmp_path):
         " Female ;17,9;LL": [FEMALE, 17, LATERAL],
         "M;18 months;Frontal": [MALE, 1, UNKNOWN],
         "O;>89;oblique": [UNKNOWN, 90, UNKNOWN],
-        "unknown;104.0;": [UNKNOWN, 90, UNKNOWN],
+        "unknown;1.04E+02;": [UNKNOWN, 90, UNKNOWN],
         ";N/A;pa": [UNKNOWN, UNKNOWN, PA],
         "m;411;ap": [MALE, UNKNOWN, AP],
     }

@@ -58,10 +58,10 @@ def test_patient_counts_once_and_a_positive_image_makes_a_case():
 
 
 @pytest.mark.parametrize("privacy", [{}, OFF, {"hospital_level": "vector"}, {"enabled": False}])
-@pytest.mark.parametrize("label_count", [1, 14])
-def test_patient_moves_the_values_by_at_most_one(privacy, label_count):
-    model, distances = create_count(label_count, min_cases=5, privacy=privacy), []
-    for count in (1, 2, 3, 4, 5, 6, 512, 513, 2561):
+@pytest.mark.parametrize(("label_count", "min_cases"), [(1, 5), (14, 1), (14, 5), (2, 512)])
+def test_patient_moves_the_values_by_at_most_one(privacy, label_count, min_cases):
+    model, distances = create_count(label_count, min_cases=min_cases, privacy=privacy), []
+    for count in (1, 2, 3, 4, 5, 6, 503, 512, 513, 2561):
         for first_images in ([1], [0], [1, 0, 1], [-1]):
             labels = np.repeat([*first_images, *[1] * (count - 1)], label_count).reshape(-1, label_count)
             patients = [*[0] * len(first_images), *range(1, count)]
@@ -108,6 +108,7 @@ def test_totals_of_small_and_very_large_hospitals_are_precise():
     common, rare = report.counts.labels.values()
     for estimate, value in ((report.counts.patients, 203_400), (common.cases, 50_850), (common.negatives, 152_550)):
         assert covers(estimate, value) and estimate.high - estimate.low < 0.25 * value
+    assert covers(common.hospitals, 2) and common.hospitals.high - common.hospitals.low < 5
     assert covers(rare.cases, 36) and rare.cases.high - rare.cases.low < 30
     assert "Negative patients" in render_page(report).decode()
     with pytest.raises(PadsumError, match="has no model"):
@@ -130,7 +131,7 @@ def test_repeated_round_has_less_weight_and_an_unbiased_result(privacy):
         values += progress.count_result.hospital_counts
         assert contributors[1].site.budget.ledger.get_job_cost("test", model.job_id) <= progress.budget
     assert np.mean([item.value for item in values]) == pytest.approx(20, abs=0.8 * values[0].deviation)
-    assert values[0].deviation > 4
+    assert values[0].deviation > 2.5
 
 
 def test_sum_of_only_noise_has_no_result():

@@ -12,6 +12,7 @@ from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError
 from padsum.learning import encoding
 from padsum.learning.calibration import LabelCalibration
+from padsum.learning.evaluation import Evaluation
 from padsum.learning.job import JobSpec, PrivacySettings, create_vector_job
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel, ModelError, create_model, load_model
@@ -20,7 +21,7 @@ from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
 from padsum.learning.report.participation import Participation
 from padsum.learning.weights import Weights, get_weights
-from padsum.operations.study_jobs import build_evaluation_job
+from padsum.operations.study_jobs import build_evaluation_job, check_measurable
 from tests.support.learning import advance_to, build_dataset, build_job, seed_noise
 
 CALIBRATION = LabelCalibration(2.0, 0.0, (0.0, -0.05), 0.5)
@@ -132,6 +133,11 @@ def test_model_with_other_parameters_is_refused_in_every_round():
     model = advance_to(create_evaluation(), "test")
     with pytest.raises(ModelError, match="signed with"):
         load_model(GlobalModel(model.progress, {"parameters": model.parameters + np.float32(1)}).serialize())
+    progress = replace(model.progress, best_evaluation=Evaluation(1, 1, 12, 0.0, ()))
+    with pytest.raises(ModelError, match="array lengths"):
+        load_model(
+            GlobalModel(progress, dict.fromkeys(("parameters", "best_parameters"), model.parameters)).serialize()
+        )
 
 
 def test_update_changes_no_setting():
@@ -155,6 +161,14 @@ def test_update_changes_no_setting():
 def test_bad_setting_is_named(settings, message):
     with pytest.raises(ConfigError, match=message):
         build_evaluation_job(build_weights(), settings)
+
+
+def test_hospital_level_job_whose_noise_would_hide_every_auc_is_refused():
+    privacy = {"hospital_level": "vector"}
+    check_measurable(create_evaluation(privacy=privacy).job, 12)
+    check_measurable(create_evaluation(build_weights(3)).job, 12)
+    with pytest.raises(ConfigError, match="would hide every AUC; it needs about 7,"):
+        check_measurable(create_evaluation(build_weights(3), privacy=privacy).job, 12)
 
 
 def test_job_needs_a_model_that_hospitals_can_and_may_run():

@@ -112,7 +112,7 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
     model, number, is_queued, notes = call_coordinators(
         directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run)
     )
-    size = f"{job.rounds} rounds, {len(model.parameters)} parameters"
+    size = f"{job.rounds} round{'s' * (job.rounds > 1)}, {len(model.parameters)} parameters"
     description = f"job {job.name!r}: {size if job.kind != 'count' else 'one round, for ' + ', '.join(job.labels)}."
     if is_dry_run:
         typer.echo(f"Would {'queue' if is_queued else 'start'} {description}")

@@ -1,6 +1,7 @@
 """The sex, age and view of each image, by which a job may group its results. They decide nothing else."""
 
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
@@ -26,7 +27,8 @@ _SEX_CODES: Final = {
 }
 _UNITS_PER_YEAR: Final = {"": 1, "y": 1, "m": 12, "w": 365.25 / 7, "d": 365.25}
 _AGE_PATTERN: Final = re.compile(
-    r"(\d{1,5}(?:[.,]\d*)?) *(|y|yo|yrs?|years?(?: old)?|m|mos?|months?|w|wks?|weeks?|d|days?)", re.ASCII
+    r"(\d{1,5}(?:[.,]\d*)?(?:e[-+]?\d\d?)?) *(|y|yo|yrs?|years?(?: old)?|m|mos?|months?|w|wks?|weeks?|d|days?)",
+    re.ASCII,
 )
 _HIGHEST_AGE_PATTERN: Final = re.compile(r"> *89|(>=?|≥) *90|90 *\+")  # As de-identified exports write it.
 
@@ -40,7 +42,7 @@ def _parse_sex(text: str) -> int | None:
 @lru_cache(maxsize=2**16)
 def _parse_age(text: str) -> int | None:
     """Return whole years. DICOM's Age String, such as 057Y or 006M, is one of the forms."""
-    text = text.strip().casefold()
+    text = unicodedata.normalize("NFKC", text).strip().casefold()
     if normalize_name(text) in UNKNOWN_NAMES or re.fullmatch(r"-1([.,]0*)?", text):
         return UNKNOWN_ATTRIBUTE
     if _HIGHEST_AGE_PATTERN.fullmatch(text):

@@ -17,6 +17,7 @@ from padsum.protocol.costs import Split
 VOTE_SIZE: Final = 0.5
 ROW_LENGTH: Final = 2
 _HEIGHT: Final = math.sqrt(3) / 2
+_MIN_DEVIATIONS: Final = max(MIN_WEIGHT_DEVIATIONS, _HEIGHT / 2 / MAX_STANDARD_ERROR)
 _NORMAL_QUANTILE: Final = 1.96
 _BUDGET_SHARES: Final[dict[Split, float]] = {"train": 1 / 2, "validation": 1 / 6, "test": 1 / 3}
 TEST_WEIGHT: Final = math.sqrt(_BUDGET_SHARES["test"])
@@ -43,13 +44,17 @@ def estimate_aucs(
     `deviation` is that of each of the summed `values`. The result for a label is None if it is mostly noise.
     """
     rows = values.reshape(-1, ROW_LENGTH).tolist()
-    # A height beyond this is noise, and would give a narrow interval around a wrong value.
-    max_height = participant_count * _HEIGHT * weight / math.sqrt(len(rows))
-    min_height = deviation * max(MIN_WEIGHT_DEVIATIONS, _HEIGHT / 2 / MAX_STANDARD_ERROR)
+    # Otherwise a sufficient height is noise, and would give a narrow interval around a wrong value.
+    is_measurable = deviation < compute_max_deviation(participant_count, len(rows)) * weight
     return [
-        _estimate_auc(height, offset, deviation) if min(height, max_height) > min_height else None
+        _estimate_auc(height, offset, deviation) if is_measurable and height > deviation * _MIN_DEVIATIONS else None
         for height, offset in rows
     ]
+
+
+def compute_max_deviation(participant_count: int, label_count: int) -> float:
+    """Return the noise from which a final round at full weight has no result, even if all hospitals have an AUC."""
+    return participant_count * _HEIGHT / math.sqrt(label_count) / _MIN_DEVIATIONS
 
 
 def _estimate_auc(height: float, offset: float, deviation: float) -> tuple[float, float, float]:

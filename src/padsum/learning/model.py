@@ -281,7 +281,8 @@ class GlobalModel:
             )
 
     def _get_expected_lengths(self) -> dict[str, int]:
-        names = ("parameters", "best_parameters") if self.progress.best_evaluation else ("parameters",)
+        has_best = self.progress.best_evaluation and self.job.kind == "training"
+        names = ("parameters", "best_parameters") if has_best else ("parameters",)
         lengths = training_step.get_state_lengths(self.job) | dict.fromkeys(names, head.get_parameter_count(self.job))
         if (origin := self.progress.statistic) is not None:
             lengths[STATISTIC_NAME] = get_packed_length(self.job.feature_count, origin.direction_count)

@@ -34,6 +34,7 @@ from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import Weights, load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.results import fetch_progress
+from padsum.operations.study_jobs import check_measurable
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import JobSchedule
 from padsum.protocol.operators import verify_operator_signature
@@ -62,7 +63,9 @@ async def start_job(
     Concurrent calls may share `client`. With `is_dry_run`, the leader only checks the job.
     """
     signer = client.config.load_signer()
-    job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
+    roster = await client.get_roster()
+    job = set_partition_count(set_default_label_policy(job), roster.next_hospital_id)
+    check_measurable(job, len(job.hospital_ids or roster.hospitals))
     if warning := describe_unused_settings(job):
         report_warning(warning)
     if job.has_plugin and job.privacy.enabled:

@@ -1,5 +1,6 @@
 """Jobs that measure and do not train: their settings, and the refusals that keep them from running."""
 
+import math
 from typing import Final
 
 from msgspec.structs import replace
@@ -8,8 +9,12 @@ from padsum.config.toml import Table, build_table, convert_table, merge_tables
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.names import normalize_name
 from padsum.errors import ConfigError
+from padsum.learning.bounded_statistics import compute_max_deviation
+from padsum.learning.encoding import get_noise_deviation
 from padsum.learning.job import DEFAULT_MIN_CASES, DEFAULT_STUDY_EPSILON, JobKind, JobSpec
 from padsum.learning.plugins.prediction import check_trainer_path
+from padsum.learning.privacy.accounting import calibrate_budget, compute_epsilon
+from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import DEFAULT_COMPARED_COUNT, fetch_remaining_progress
@@ -29,6 +34,7 @@ _MODEL_KEYS: Final = (
 # These say which data it was made for, and may be changed.
 _DATA_KEYS: Final = ("dataset", "label_policy", "views", "label_map")
 _REFUSAL_CAUSES: Final = ("hospital_error", "hospital_refused")
+_NOISE_MARGIN: Final = 1.5  # For dropouts, and for the noise that hospitals add on behalf of colluding ones.
 
 
 def build_evaluation_job(weights: Weights, settings: Table) -> JobSpec:
@@ -72,6 +78,21 @@ def _build_job(kind: JobKind, defaults: Table, settings: Table) -> JobSpec:
     shared_table: Table = {key: table[key] for key in ("privacy", "trainer") if key in table}
     round_count = 1 if kind == "count" else convert_table(shared_table, JobSpec, "the job").fixed_round_count
     return convert_table({"rounds": round_count} | table, JobSpec, "the job")
+
+
+def check_measurable(job: JobSpec, cohort_size: int) -> None:
+    """Raise ConfigError for an evaluation whose noise would certainly hide every AUC."""
+    if job.kind != "evaluation" or not job.bounds_hospital_statistics:
+        return
+    budget = calibrate_budget(job.privacy)
+    deviation = get_noise_deviation(JobProgress(job, "0", budget))
+    if (ratio := deviation / compute_max_deviation(cohort_size, len(job.labels))) >= 1:
+        epsilon = compute_epsilon(budget * (ratio * _NOISE_MARGIN) ** 2, job.privacy.delta)
+        raise ConfigError(
+            f"the epsilon of this job covers a whole hospital, so with {cohort_size} hospitals and {len(job.labels)} "
+            f"labels, privacy.epsilon={job.privacy.epsilon:g} would hide every AUC; it needs about "
+            f"{math.ceil(epsilon)}, or more hospitals"
+        )
 
 
 def describe_blocking_refusals(status: FederationStatus, job_id: str) -> str | None:

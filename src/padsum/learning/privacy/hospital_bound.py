@@ -44,6 +44,9 @@ _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
 # An evaluation job's test round has the ratio of weight to noise of a default training job's, down to a quarter of its
 # budget. A cheaper job has a lower one, or many of them would reveal more (journal/decisions/evaluation-jobs.md).
 _MAX_EVALUATION_GAIN: Final = 2.0
+# Without a hospital level, a count's answer may rise over more cases, which divides its noise by as many.
+_UNBOUNDED_RAMP_RATIO: Final = 10
+_MAX_UNBOUNDED_RAMP_LENGTH: Final = 10.0
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # A smaller roster needs all of its weight for a defined report. A larger one gives each hospital less, down to a share
@@ -138,8 +141,11 @@ def choose_count_encoding(job: JobSpec) -> CountEncoding:
     """
     min_cases, level = job.min_cases or DEFAULT_MIN_CASES, job.hospital_level
     ramp_length = 1.0 if level == "vector" else min(_get_label_factor(job), min_cases)
-    slope = 1.0 if level == "off" else min(_compute_noise_ratio(job, DEFAULT_STUDY_EPSILON), 1.0)
-    return CountEncoding(len(job.labels), min_cases, ramp_length, slope, has_totals=level == "off")
+    if level == "off":
+        ramp_length = max(ramp_length, min(min_cases / _UNBOUNDED_RAMP_RATIO, _MAX_UNBOUNDED_RAMP_LENGTH))
+        return CountEncoding(len(job.labels), min_cases, ramp_length, 1.0, has_totals=True)
+    slope = min(_compute_noise_ratio(job, DEFAULT_STUDY_EPSILON), 1.0)
+    return CountEncoding(len(job.labels), min_cases, ramp_length, slope, has_totals=False)
 
 
 def _compute_noise_ratio(job: JobSpec, epsilon: float) -> float:

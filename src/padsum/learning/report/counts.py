@@ -54,7 +54,7 @@ def _build_estimate(count: NoisyCount, limit: float = math.inf) -> Estimate:
 def describe_counts(counts: Counts) -> str:
     text = (
         f"From one masked sum over {counts.participant_count} hospitals, with 95% intervals for its noise. A case is a "
-        "patient with a positive image, in any split. With several labels, a hospital just below counts in part."
+        "patient with a positive image, in any split. A hospital just below the limit may count in part."
     )
     if counts.patients is None:
         return text + ' Totals of patients need privacy.hospital_level="off", which each site must have accepted.'
