@@ -74,3 +74,13 @@ def test_jobs_between_their_rounds_make_few_decisions(monkeypatch):
 
     assert script.state.saved_round_count == 8
     assert len(decision_times) <= 16
+
+
+def test_punctual_job_can_become_unpaced():
+    script = JobScript()
+    script.start_job("a", interval_s=3)
+    script.save_rounds(3, "a")
+    # The measured cycle never falls below the interval.
+    script.leader.jobs["a"].scheduler.quorum.cycle_s = 3.0
+    script.commit_change(log.JobScheduled("a", "running", log.JobSchedule(0.0)))
+    script.save_rounds(3, "a")
