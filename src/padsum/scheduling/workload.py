@@ -24,7 +24,10 @@ from padsum.scheduling.shares import compute_served_fractions
 from padsum.scheduling.simulation import Dropouts, Environment, SimulatedJob, SimulatedRound, Simulation
 
 CYCLE_S = 8.0
+ROUND_S = CYCLE_S / 12
 UNPACED_ROUNDS_PER_CYCLE = 3
+# A job whose simulated rounds take more of the time is simulated again with larger ones.
+MAX_BUSY_FRACTION = 0.9
 # Large mixes average over many rounds in each cycle, so they need fewer cycles. The first third is a warm-up.
 SIMULATED_UPDATE_COUNT = 6000
 MIN_CYCLE_COUNT, MAX_CYCLE_COUNT = 3, 18
@@ -100,6 +103,11 @@ def forecast_workload(workload: Workload) -> Forecast:
     pools = KeyPools(network)
     size_factors = _choose_size_factors(network, demands)
     rounds, duration_s = _simulate_rounds(workload, size_factors)
+    # Rounds in separate regions are more frequent than one proposal predicts. Key must limit them, not ROUND_S.
+    if busy_jobs := [job for job in demands if len(rounds[job]) * ROUND_S > MAX_BUSY_FRACTION * duration_s]:
+        for job in busy_jobs:
+            size_factors[job] *= len(rounds[job]) / (UNPACED_ROUNDS_PER_CYCLE * duration_s / CYCLE_S)
+        rounds, duration_s = _simulate_rounds(workload, size_factors)
     # By job: the pools that its rounds use, and the mean bytes per round from each.
     loads: dict[WorkloadJob, tuple[Indexes, Floats]] = {}
     drawn_bytes = np.zeros_like(pools.rates)
@@ -186,7 +194,7 @@ def _simulate_rounds(
         workload.rates * scale,
         lifetime_s=1e9,
         training_s=0.0,
-        round_s=CYCLE_S / 12,
+        round_s=ROUND_S,
         report_interval_s=CYCLE_S / 8,
         dropouts=(Dropouts(conditions.dropout_count, duration_s=0.0),),
         outages=conditions.outages and replace(conditions.outages, duration_s=CYCLE_S),
