@@ -148,6 +148,7 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     slow_down_uploads(script, 3.0)
     script.run_until(lambda: script.state.saved_round_count == 20)
     previous, memory = script.leader.job.scheduler, script.leader.export_scheduler_state(script.now)
+    expected_sums = script.leader.job.planner.widths.export_sums()
     script.replace_leader()
     script.leader.import_scheduler_state(memory, 0.5, script.now)
 
@@ -155,6 +156,7 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     assert scheduler.availability.get_upload_times()[0] == pytest.approx(3.0, abs=0.3)
     assert scheduler.failures.rounds == previous.failures.rounds
     assert (scheduler.required_pad_bytes, scheduler.period_s) == (previous.required_pad_bytes, previous.period_s)
+    assert script.leader.job.planner.widths.export_sums() == expected_sums != []
     script.run_until(lambda: script.state.saved_round_count == 25)
     for malformed in (b"", memory[:-3], memory.replace(b"format_version\x01", b"format_version\x02")):
         with pytest.raises(PadsumError):

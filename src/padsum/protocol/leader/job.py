@@ -28,6 +28,7 @@ from padsum.protocol.leader.sessions import Session
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.timing import Timing
+from padsum.protocol.leader.widths import RecordedSum
 from padsum.protocol.log import Entry, JobScheduled, JobState, LogState, RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.messages import (
     HolderProbe,
@@ -55,6 +56,7 @@ class JobMeasurements(msgspec.Struct, frozen=True):
     scheduler: SchedulerState
     value_count: int
     faults: FaultMemory
+    sums: list[RecordedSum]
 
 
 class JobCoordinator:
@@ -137,11 +139,13 @@ class JobCoordinator:
             export_scheduler_state(self.scheduler, now),
             self.timing.value_count,
             self.health.export_scheduler_state(now),
+            self.planner.widths.export_sums(),
         )
 
     def import_measurements(self, measurements: JobMeasurements, exported_at: float) -> None:
         import_scheduler_state(self.scheduler, measurements.scheduler, exported_at)
         self.health.import_scheduler_state(measurements.faults, exported_at)
+        self.planner.widths.import_sums(measurements.sums)
         self.timing.value_count, self.timing.key_period_s = measurements.value_count, self.scheduler.period_s
         # An inherited round then gets about the time that its own leader would have given it.
         confirmations_s = measurements.scheduler.confirmations_s
