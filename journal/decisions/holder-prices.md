@@ -72,10 +72,8 @@ Real clusters on one machine with 32 cores, beside other work. No run had a viol
 
 Further runs of a scenario have other seeds. With these faults, the simulated planner takes 1.1 to 1.4 spares, not three.
 
-With `key.standard_only`, only the first one or two intervals are missed. The first round has a wider field and more spares,
-and takes 1.9 MB of the trunk. With the buffers' margin that is a whole interval, from empty pools. Why two runs also missed
-the second is not known. Counting the waiting round threefold in the trunk's price, to keep the regional jobs off it, gave
-6 and 7 of 8 at 3 to 4% fewer updates, and was dropped.
+With `key.standard_only`, the first one or two intervals were missed; [buffers-behind-a-trunk.md](buffers-behind-a-trunk.md) has the causes.
+Counting the waiting round threefold in the trunk's price, to keep the regional jobs off it, gave 6 and 7 of 8 at 3 to 4% fewer updates, and was dropped.
 
 A proposal with prices takes 4.5 ms at 40 hospitals under the profiler, half of it for the holders. In `national`, all
 decisions of 100 jobs take 7% of a core under the profiler; each job's network has only its cohort and the hubs.
@@ -113,3 +111,21 @@ wait for that. It uses one proposal on the highest rates that each link has repo
 - **A waiting round chased its trunk.** With `key.standard_only`, the first round of all sites grew from 1.9 to 3.7 MB of the
   trunk while it waited, because the regional jobs' usage made the unused trunk look cheap. A round whose fastest holders
   nearly keep its interval now takes those.
+- **An unpaced job gave a trunk's key to the same hospitals.** Senders that no round awaits have no weight, so the lowest IDs were always removed first:
+  seven of nine hospitals were in none of 164 rounds. The one that contributed last is now removed first, and each is in 24 to 27, at the same rate.
+
+## `plan` and `doctor` against the measured rate
+
+`doctor` knows no jobs, and gave the rate of rounds with all hospitals. An unpaced job includes those behind a trunk only now and then, and is five times as fast.
+`plan` scaled such a job by the same slow round, so its simulated rounds were limited by their duration. Both now simulate the unpaced job at its own period.
+Weighted updates/h, one run of 240 to 310 s each:
+
+| | `shared_capacity` | `chained_trunks` | `shared_hubs` |
+|---|---|---|---|
+| Measured with the scenario's jobs | 17,800 | 23,900 | 29,300 |
+| `plan --scenario` | 19,300 | 24,700 | 30,200 |
+| Measured with one unpaced job on all hospitals | 19,900 | 20,700 | 31,200 |
+| `plan` for that job: before; now | 12,800; 21,500 | 11,100; 21,500 | 32,000 |
+| `doctor`: before; now | 3,800; 21,500 | 4,500; 21,500 | 29,500 |
+
+In 42 samples of the three scenarios, the status was healthy except for the 13 that met an injected fault, which it named.

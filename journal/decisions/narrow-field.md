@@ -75,8 +75,9 @@ built-in head on the real X-rays, 40 hospitals, five dropouts; mean key bits per
 No setting overflowed once, also with the history two rounds late. The cautious one costs 3% without noise, and was kept
 because a range that drifts, rather than fluctuates, needs the margin.
 
-- **A new leader has no history.** The noise's deviation is public, so it starts at twice that, one bit more, and is within
-  0.2 bits after one sum. Without noise it starts with one worst-case round. Replaying old aggregates was not needed.
+- **A new job has no history.** The noise's deviation is public, so it starts at twice that, one bit more, and is within
+  0.2 bits after one sum. Without noise it starts with one worst-case round. A new leader first did the same, which cost each job's
+  next round 12 to 15% more key and a paced job behind a trunk its interval. It now inherits the last four sums' quantiles.
 - **A hospital that suddenly sends full-range values** costs one round. If it does so only now and then, the worst-case round
   that follows sees nothing, so the number of such rounds grows. A factor of 4 lost 6 of 600 rounds to a burst in every 50th
   round; 8 loses fewer.

@@ -38,3 +38,24 @@ The machine's load was 134 then. It has not been repeated on an idle machine.
 
 **What binds.** The cycle is 0.85 s. A round meets two or three sites that hang, and needs 0.3 s to notice each. The measured rate of failures is 3.5 per second against
 the true 4.5, because a site that is already overdue does not count, so short futile waits remain.
+
+On an idle machine, the whole scenario gave 110,025 updates/h with 26 participants and a longest gap of 2.5 s.
+
+## What binds `wan`
+
+It gives 142,900 updates/h with 31.5 participants on an idle machine, against a target of 150,000 with 31.
+
+Every round removes five hospitals for 1 s, and each is ready 0.25 s later: a round trip each for TCP and TLS, and half of one for its Hello, which already says that it has an update.
+A shorter cycle therefore has more hospitals absent. After the first minute, a trace has a cycle of 0.755 s with 30.6 participants, which is 146,000; the target needs 0.744 s with 31.
+The rounds could open after 0.55 s, but only 30 are ready then. In the first 20 s the key limits the cycle to 0.9 s, since no link has yet saved any during an absence.
+
+In the scheduling simulation, with the time from a round's opening until its dropouts are back:
+
+| Absence, s | Updates/h | Participants |
+|---|---|---|
+| 1.7 | 153,000 | 29.3 |
+| 1.5 | 157,000 | 30.9 |
+| 1.3 | 163,500 | 32.5 |
+
+The simulation has no jitter and no start-up, and is 7% above the real run at equal participants. A rule that waits less would only trade participants for rate, so none was built.
+What remains is the handshake: resuming TLS with early data would save one round trip, but early data can be replayed.

@@ -209,15 +209,16 @@ def test_hospitals_behind_a_slow_trunk_take_turns():
     assert counts.min() > 0.8 * counts.max()
 
 
-def test_no_key_is_buffered_for_the_first_few_hospitals_of_a_paced_job():
+@pytest.mark.parametrize(("connected_count", "dead_id"), [(13, None), (COUNT, 20)])
+def test_no_key_is_buffered_while_hospitals_or_links_may_be_starting(connected_count, dead_id):
     table = StockTable(TWO_REGIONS)
     scheduler = Scheduler(POLICY, RoundSettings(interval_s=60), table)
     scheduler.availability.set_members(range(COUNT), 0.0)
-    scheduler.availability.set_states(range(13), HospitalState.TRAINING, 0.0)
+    scheduler.availability.set_states(range(connected_count), HospitalState.TRAINING, 0.0)
     has_demands = []
     for now in (0.0, 2.0, 4.0):
         for hospital_id in range(COUNT):
-            report_links(table, hospital_id, now, stock_bytes=0)
+            report_links(table, hospital_id, now, stock_bytes=0, rate=10_000.0 * (hospital_id != dead_id))
         scheduler.plan_next_round(now, compute_pad_bytes, compute_pad_bytes, allocation=Allocation(job_count=2))
         has_demands.append(bool(table.groups.get_link_demands(0)))
 
