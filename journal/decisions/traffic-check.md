@@ -69,6 +69,7 @@ On a shared machine with 32 cores and a load of 50 to 110. Each run has 18 hospi
 | 4 | devices, fast job at 0.25 s; ended early | 313 | 5,023 | 42 | 5 | 1 | find 1; P1 to P7 held |
 | 5 | real X-rays and trainer, 5 coordinators | 837 | 12,717 | 35 | 5 | 3 | only the checker's roster rule; passes the corrected one |
 | 6 | 5 coordinators, a queue | 620 | 10,133 | 33 | 9 | 2 | only the checker's rule on exits |
+| 8 | 200 s, devices, replaced keys, a rotation of the authority | 247 | 4,000 | 22 | 10 | 2 | pass |
 | 9 | a queue, a replaced key, a rotation of the authority | 780 | 12,178 | 34 | 10 | 3 | pass |
 
 Saved rounds include those that a recovery has given up. A disruption is a restart, a read error, a new key, or an old, empty or restored disk at coordinators.
