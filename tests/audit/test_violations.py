@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from padsum import events
 from padsum.audit import checker, key_usage
 from padsum.audit.checker import verify_history
+from padsum.protocol.log import ReplicasChanged
 from tests.audit.histories import (
     HOSPITAL_IDS,
     LIFETIME_S,
@@ -236,6 +237,17 @@ def test_p3_majority_comes_from_the_configuration(history):
     (history.directory / "coordinator-0").mkdir()
     (history.directory / "coordinator-0" / "node.toml").write_text("peers = [{}, {}, {}, {}, {}]")
     assert_violation(history, "P3", r"coordinator_ids=\[0, 1\] of 5")
+
+
+def test_p3_majority_follows_the_number_of_replicas_at_each_round(history):
+    """Two acknowledgements suffice before the last round. The bundle of an added coordinator lists five."""
+    for key, count in ((0, 3), (4, 5)):
+        (history.directory / f"coordinator-{key}").mkdir()
+        (history.directory / f"coordinator-{key}" / "node.toml").write_text(f"peers = {[{}] * count}")
+    for bodies in history.log_bodies.values():
+        bodies[-1:-1] = [ReplicasChanged((3, 5)), ReplicasChanged((5,))]
+    assert_violation(history, "P3", r"round_id=5 counted as saved when only coordinator_ids=\[0, 1\] of 5")
+    assert str(verify_history(history.directory)).count("counted as saved") == 1
 
 
 def test_p3_saved_round_is_forgotten(history):

@@ -88,6 +88,10 @@ class History:
     # A bundle that holds its node.toml may have any name.
     bundle_nodes: dict[Path, Node] = field(default_factory=dict)
 
+    def add_replica_count(self, count: int | None) -> None:
+        """Keep the number at provisioning. A coordinator that was added later lists more peers."""
+        self.replica_count = min(filter(None, (self.replica_count, count)), default=None)
+
 
 def find_history(directories: Sequence[Path], *, requires_logs: bool = True) -> History:
     history = History()
@@ -150,7 +154,7 @@ def _add_evidence(history: History, directory: Path, file_names: list[str]) -> b
 
 def _add_config(history: History, path: Path) -> None:
     config = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _NodeConfig)
-    history.replica_count = len(config.peers) or history.replica_count
+    history.add_replica_count(len(config.peers))
     if node := _parse_node(f"coordinator-{config.coordinator_id}") or _parse_node(f"hospital-{config.hospital_id}"):
         history.bundle_nodes[path.parent] = node
     if config.hospital_id is not None and config.policy is not None:

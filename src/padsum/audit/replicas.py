@@ -66,6 +66,7 @@ class _Body(msgspec.Struct):
     round_id_floor: int = 0
     is_forced: bool = False
     is_last: bool = False
+    replica_counts: tuple[int, ...] = ()
 
 
 class _Entry(msgspec.Struct):
@@ -109,6 +110,8 @@ class Replica:
     last_round_ids: dict[str, int] = field(default_factory=dict)
     pruned_round_ids: dict[str, int] = field(default_factory=dict)
     cohorts: dict[str, frozenset[int] | None] = field(default_factory=dict)
+    # By entry index: the numbers of replicas of which the later entries need a majority.
+    replica_counts: dict[int, tuple[int, ...]] = field(default_factory=dict)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the file is missing or its content has another digest."""
@@ -178,6 +181,8 @@ def read_replica(directory: Path, last_index: int | None = None) -> Replica:
                 if earlier_id < saved_id < max(replica.reissued_round_ids, default=0):
                     # The recovery has returned to an earlier model, because the later ones had lost a blob.
                     replica.lost_rounds.append(LostRounds({job_id: earlier_id}, saved_id, saved_id + 1))
+            elif body.type == "ReplicasChanged":
+                replica.replica_counts[entry.index] = body.replica_counts
             elif body.type == "AggregatesPruned":
                 pruned_id = replica.pruned_round_ids.get(job_id, 0)
                 replica.pruned_round_ids[job_id] = max(pruned_id, body.checkpoint_round_id)

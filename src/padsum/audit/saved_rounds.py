@@ -35,7 +35,11 @@ class SavedRoundChecker:
         self._replicas = files.replicas
         known_ids = {log.node.node_id for log in history.logs if log.node.role == "coordinator"} | set(self._replicas)
         known_ids.update(*map(list_ids, set(facts.blob_acknowledgers.values())))
-        self._replica_count = history.replica_count or max(MIN_REPLICA_COUNT, len(known_ids))
+        newest = max(self._replicas.values(), key=lambda replica: replica.commit_index, default=None)
+        changes = list(newest.replica_counts.values()) if newest else []
+        self._initial_count = history.replica_count or max(MIN_REPLICA_COUNT, 0 if changes else len(known_ids))
+        # The copies of all rounds must now be at a majority of these. A change has first copied the log to each.
+        self._replica_count = min(changes[-1]) if changes else self._initial_count
         self._majority = self._replica_count // 2 + 1
         self._pruned_round_ids: defaultdict[str, int] = defaultdict(int)
         self._lost_rounds = [lost for replica in self._replicas.values() for lost in replica.lost_rounds]
@@ -145,21 +149,30 @@ class SavedRoundChecker:
                 is_proven=round_facts.is_abandoned or self._count_current_replicas(round_id, 0) >= self._majority,
             )
 
+    def _find_replica_count(self, save: SavedRound) -> int:
+        """Return the number of replicas when `save` was committed. If no log has it, return the lowest possible."""
+        for replica in self._replicas.values():
+            if (save_index := replica.saves.get(save)) is not None:
+                earlier = [counts for index, counts in replica.replica_counts.items() if index < save_index]
+                return max(earlier[-1]) if earlier else self._initial_count
+        return min(self._initial_count, self._replica_count)
+
     def _check_acknowledgements(self, save: SavedRound) -> None:
         """Order needs no clock: a replica records its fsync before it acknowledges, and the leader's log is ordered."""
         name = f"the aggregate of round_id={save.round_id}"
         acknowledgers = self._facts.acknowledgers_at_save.get(save)
+        majority = (replica_count := self._find_replica_count(save)) // 2 + 1
         if acknowledgers == 0:
             self._findings.add_gap("P3", f"the leader's log has no acknowledgement of {name} before the commit")
-        elif acknowledgers is not None and acknowledgers.bit_count() < self._majority:
+        elif acknowledgers is not None and acknowledgers.bit_count() < majority:
             self._findings.add_violation(
                 "P3",
                 f"round_id={save.round_id} counted as saved when only coordinator_ids={list_ids(acknowledgers)} "
-                f"of {self._replica_count} had its aggregate",
+                f"of {replica_count} had its aggregate",
             )
         writer_count = self._facts.blob_writers[save.aggregate_digest].bit_count()
         # A live deployment's replica files reach back further than its rotated logs.
-        if writer_count < self._majority and (self._history.is_recorded or acknowledgers):
+        if writer_count < majority and (self._history.is_recorded or acknowledgers):
             self._findings.add_gap("P3", f"only {writer_count} replicas' logs have the fsync of {name}")
 
     def _check_copies(self, save: SavedRound, copy_ids: Collection[int]) -> None:

@@ -61,6 +61,7 @@ class _Replica(msgspec.Struct):
     last_round_ids: dict[str, int]
     pruned_round_ids: dict[str, int]
     cohorts: dict[str, frozenset[int] | None]
+    replica_counts: dict[int, tuple[int, ...]] = {}
 
 
 class _Versioned(msgspec.Struct):
@@ -202,7 +203,7 @@ def verify_summaries(paths: Sequence[Path]) -> Verification:
             if (other_path := sources.setdefault(node, path)) != path:
                 # Its order of versions and its reuse of key were checked in each part alone.
                 findings.add_shared_gap(("P2", "P4"), f"the logs of {node} are split between {other_path} and {path}")
-        history.replica_count = summary.replica_count or history.replica_count
+        history.add_replica_count(summary.replica_count)
         history.disk_loss_names |= summary.disk_loss_names
         history.is_recorded |= summary.is_recorded
         findings.merge(summary.findings)
