@@ -14,7 +14,7 @@ class HubScript(JobScript):
     hospital_count, hub_count = 120, 14
 
 
-def test_paced_jobs_that_are_due_together_open_within_half_of_their_interval():
+def test_paced_jobs_that_are_due_together_are_spread_over_most_of_their_interval():
     script, job_ids, open_times = JobScript(), [f"a{number}" for number in range(60)], {}
     for job_id in job_ids:
         script.start_job(job_id, interval_s=20.0)
@@ -26,7 +26,7 @@ def test_paced_jobs_that_are_due_together_open_within_half_of_their_interval():
 
     script.run_until(have_all_opened_twice)
     second_times = list(open_times.values())[len(job_ids) :]
-    assert min(second_times) >= 20 and max(second_times) < 30
+    assert min(second_times) >= 20 and max(second_times) < 34
     assert max(Counter(map(int, second_times)).values()) <= len(job_ids) / 2
 
 
@@ -63,3 +63,14 @@ def test_delayed_head_does_not_disturb_a_later_subscription():
     ended_round_id = job._ended_round_id
     script.hospitals[0].handle_message(0, LogHead(first_entry))
     assert job._ended_round_id == ended_round_id > first_entry.body.round_id
+
+
+def test_start_of_a_job_synchronizes_no_ledger_but_its_end_does():
+    script = JobScript()
+    script.start_job("a", range(14))
+    script.save_rounds(1, "a")
+    script.start_job("b", range(14))
+    script.save_rounds(1, "b")
+    assert not any("b" in host.job_costs for host in script.hosts)
+    script.stop_job("b")
+    script.run_until(lambda: all("b" in host.job_costs for host in script.hosts))

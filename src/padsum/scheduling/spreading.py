@@ -3,7 +3,7 @@
 import math
 
 # The rounds of all paced jobs open within this part of an interval. The rest is for failovers and lost rounds.
-SPREAD_FRACTION = 0.5
+SPREAD_FRACTION = 0.7
 # The load of a round is its count of contributors plus that of its holders. Openings are never slower than this.
 MIN_LOAD_PER_S = 400
 # Rounds open without a gap until they are this far ahead of the rate.

@@ -387,8 +387,10 @@ class Hospital:
                 self._stock.request_report()
             case CostsChanged(_, costs):
                 self._job_costs[job_id] = costs
-                self._host.synchronize_costs(self._job_costs)
-                self._report_site()
+                # Every hospital hears of every start, which changes no account.
+                if costs != SiteCosts():
+                    self._host.synchronize_costs(self._job_costs)
+                    self._report_site()
             case JobOffer():
                 self._effects += (job or self._add_job(job_id)).handle_offer(message)
             case ModelSnapshot() if job and job.subscription.number is not None:
