@@ -25,6 +25,7 @@ MAX_LISTED_HOSPITAL_COUNT = 20
 class Admission:
     def __init__(self, leader: Leader, policy: Policy, settings: RoundSettings) -> None:
         self._leader, self._policy, self._settings = leader, policy, settings
+        self._key_check_lock = asyncio.Lock()
         # By job ID, between `check_start` and `end_start`. No hospital has reserved their budgets yet.
         self._starting_jobs: dict[str, JobProgress] = {}
         # By job ID, from its last check. It counts until the job has planned a round.
@@ -80,15 +81,15 @@ class Admission:
 
     async def _check_key(self, progress: JobProgress, schedule: JobSchedule) -> list[str] | None:
         """Return None if the links' capacity is unknown."""
-        if (capacity := capture_key_capacity(self._leader, self._policy, self._settings)) is None:
-            return None
         interval_s = self._settings.interval_s if schedule.interval_s is None else schedule.interval_s
-        if (demand := await asyncio.to_thread(capacity.check_job, progress.job, interval_s)) is None:
-            return []
-        # Without an await in between, so that the later of two concurrent checks counts the earlier one.
-        other_demands = self._list_demands(progress.job_id)
-        self._estimated_demands[progress.job_id] = demand
-        warning = await asyncio.to_thread(capacity.check_load, demand, other_demands)
+        # Each check counts the earlier ones, and parallel threads would only take the GIL from the leader.
+        async with self._key_check_lock:
+            if (capacity := capture_key_capacity(self._leader, self._policy, self._settings)) is None:
+                return None
+            other_demands = self._list_demands(progress.job_id)
+            demand, warning = await asyncio.to_thread(capacity.check_fit, progress.job, interval_s, other_demands)
+            if demand is not None:
+                self._estimated_demands[progress.job_id] = demand
         return [warning] if warning else []
 
     def _list_demands(self, excluded_job_id: str) -> list[JobDemand]:

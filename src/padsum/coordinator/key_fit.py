@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,6 +29,13 @@ class KeyCapacity:
     rates: Floats
     groups: tuple[CapacityGroup, ...]
     lifetime_s: float
+
+    def check_fit(
+        self, job: JobSpec, interval_s: float, other_demands: Iterable[JobDemand]
+    ) -> tuple[JobDemand | None, str | None]:
+        """Return the results of `check_job` and `check_load`."""
+        demand = self.check_job(job, interval_s)
+        return demand, None if demand is None else self.check_load(demand, other_demands)
 
     def check_job(self, job: JobSpec, interval_s: float) -> JobDemand | None:
         """Return the job's demand, if that is known. Raise ConfigError if no round of it can ever fit."""
@@ -64,7 +72,12 @@ class KeyCapacity:
     def _estimate_demand(self, job: JobSpec, interval_s: float, *, is_first_round: bool) -> JobDemand | None:
         settings = replace(self.settings, interval_s=interval_s)
         usable_lifetime_s = compute_usable_lifetime(job, self.policy, settings, self.lifetime_s)
-        network = build_empty_network(self.hospital_ids, self.rates, self.groups, usable_lifetime_s)
+        # Only the hubs and the cohort can take part.
+        is_involved = np.isin(self.hospital_ids, list(job.cohort_ids or self.hospital_ids))
+        is_involved[: self.rates.shape[1]] = True
+        involved_ids = list(compress(self.hospital_ids, is_involved))
+        groups = [group for group in self.groups if group.side_b or not group.side_a.isdisjoint(involved_ids)]
+        network = build_empty_network(involved_ids, self.rates[is_involved], groups, usable_lifetime_s)
         trained_count = min(get_block_length(job) * job.block_count, job.parameter_count)
         sizer = create_sizer(job, self.policy, is_first_round=is_first_round, parameter_count=trained_count)
         return estimate_demand(network, self.policy, settings, sizer, job.cohort_ids)

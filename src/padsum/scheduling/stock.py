@@ -339,11 +339,12 @@ class StockTable:
 
         No outage lowers them: a link that has yet to report a rate counts with the median of the others.
         """
-        rates = np.zeros((len(hospital_ids), hub_count))
+        rates, ids = np.zeros((len(hospital_ids), hub_count)), np.array(hospital_ids)
         for column, hub_id in enumerate(hospital_ids[:hub_count]):
             if links := self._links_by_reporter.get(hub_id):
-                is_known = np.isin(links.peer_ids, hospital_ids)
-                rates[np.searchsorted(hospital_ids, links.peer_ids[is_known]), column] = links.peak_rates[is_known]
+                rows = np.searchsorted(ids, links.peer_ids)
+                is_known = ids.take(rows, mode="clip") == links.peer_ids
+                rates[rows[is_known], column] = links.peak_rates[is_known]
         rates[:hub_count] += rates[:hub_count].T.copy()
         return np.where(rates > 0, rates, np.median(rates[rates > 0])) if rates.any() else None
 
