@@ -37,4 +37,4 @@ The price: four evaluation jobs, which cost as much as one training job, have fo
 ## Coverage
 
 `python -m benchmarks.evaluation_coverage`, 40 jobs per case with one label, so with standard errors of 0.035. Scores that a shift has moved by -3 to +1 deviations left the AUC's coverage at 0.93 to 0.95,
-and that of the sensitivities and specificities at 0.97 to 1.
+and that of the sensitivities and specificities at 0.97 to 1. The AUPRC covered only 0.82 to 0.86, as it did for training jobs on this cohort, which led to [a fix](../bugs/intervals-covered-too-little.md#scores-that-saturate).

@@ -35,6 +35,9 @@ The training figures are from [whitened-head.md](whitened-head.md#case-mix).
 | `0.3` | 0.19 | |
 | `0.02,0.3,0.3`, the commonest label | 0.17 | 0.29 |
 
+That compares job with job. Four pairs of counts cost as much as one pair of training jobs, and gave 0.34 for `0.01` and 0.15 for 14 labels (`--pair-count 4 --split-count 10`).
+So with one label, a site's lifetime budget spent on counts of it alone reveals more than the same budget spent on correct training jobs, though less than lying coordinators get from one (0.43).
+
 ## Totals
 
 With `hospital_level = "off"`, half of the squared norm goes to the numbers of patients, cases and negatives. The step of a statistic follows its largest possible value, and each hospital's noise must exceed the step.
