@@ -71,7 +71,9 @@ class Observer:
         The kind "correct" is a whole job without a lie.
         """
         with patch.object(
-            contributor, "compute_result", lambda *arguments: LocalResult(self._get_cached_values(*arguments))
+            contributor,
+            "compute_result",
+            lambda *arguments, hospital_count: LocalResult(self._get_cached_values(*arguments, hospital_count)),
         ):
             if "training" in kinds:
                 self._forge_training_models()
