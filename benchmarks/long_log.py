@@ -1,100 +1,161 @@
-"""Times the job list, the dashboard's history and searches in a long synthetic log."""
+"""Times a start, commands, a failover and an empty replica's join, in a real cluster with a long synthetic log.
+
+The synthetic jobs have no history, so this run is not checked. 1,000,000 rounds need 16 GB of disk.
+"""
 
 import argparse
 import asyncio
+import contextlib
+import itertools
+import shutil
 import tempfile
 import time
 from pathlib import Path
 
-from msgspec.structs import replace
+import psutil
+import uvloop
 
-from padsum.coordinator.archive import Archive
-from padsum.coordinator.round_log import RoundStore
-from padsum.dashboard.history import build_history
-from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel, create_model
-from padsum.masking.layout import Layout
-from padsum.masking.policy import Policy
-from padsum.masking.task import Task
-from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
-from padsum.protocol.log import ENTRY_FORMAT_VERSION, Entry, JobChanged, RoundClosed, RoundSaved, RoundsReserved
-from padsum.protocol.plan import RoundPlan
-from padsum.replication.records import Ballot, LogRecord
+from benchmarks.synthetic_log import write_logs
+from padsum.bench.harness import Harness
+from padsum.bench.layout import RunLayout
+from padsum.bench.provision import provision_local_run
+from padsum.bench.scenario import FederationSection, KeySection, Scenario, TrainingSection
+from padsum.config.nodes import load_coordinator_config
+from padsum.coordinator.maintenance_requests import HandOverLeadership
+from padsum.errors import PadsumError
+from padsum.launcher.cluster import list_daemon_names
+from padsum.launcher.daemon import raise_open_file_limit
+from padsum.operations.client import OperatorClient
+from padsum.operations.maintenance import prune_aggregates
 
-HOSPITAL_IDS = tuple(range(40))
-DIGEST = bytes(32)
+SCENARIO = Scenario(
+    duration_s=7200,
+    federation=FederationSection(hospitals=16, parameters=1000, round_interval_s=0.2),
+    key=KeySection(rate_bytes_per_s=1e6),
+    training=TrainingSection(duration_s=0.0),
+)
+POLL_INTERVAL_S = 0.1
+WAIT_TIMEOUT_S = 1800
 
 
-def create_finished_model(round_count):
-    """The log has no aggregates to replay, so one model stands for each job's first and last version."""
-    model = create_model(JobSpec(rounds=round_count))
-    progress = replace(model.progress, round_count=round_count, spent_costs={"train": model.progress.budget})
-    return GlobalModel(progress, model._arrays)
+@contextlib.contextmanager
+def print_duration(description):
+    started_at = time.monotonic()
+    yield
+    print(f"{description}: {time.monotonic() - started_at:.2f} s", flush=True)
 
 
-def iterate_bodies(model, round_ids):
-    layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
-    yield JobChanged("running", model.digest, True)
-    yield RoundsReserved(round_ids[0], len(round_ids))
-    for round_count, round_id in enumerate(round_ids, 1):
-        plan = RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, DIGEST, 25.0)
-        yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST, plan)
-        cost = model.progress.budget * round_count / len(round_ids)
-        yield RoundSaved(
-            round_id,
-            HOSPITAL_IDS,
-            1,
-            DIGEST,
-            DIGEST,
-            False,
-            encoding=b"",
-            job_round_count=round_count,
-            job_spent_cost=cost,
+def is_healthy(status):
+    return all(item.is_voter and item.state in ("leader", "follower") for item in status.replication.replicas)
+
+
+class Benchmark:
+    def __init__(self, harness, layout, client, arguments):
+        self._nodes, self._layout, self._client, self._arguments = harness.cluster.nodes, layout, client, arguments
+
+    async def wait_for_status(self, is_reached):
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while True:
+                with contextlib.suppress(PadsumError):
+                    if (status := await self._client.get_status()).is_leader and is_reached(status):
+                        return status
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def wait_for_rounds(self, round_count):
+        return await self.wait_for_status(lambda status: status.saved_round_count >= round_count)
+
+    async def time_queries(self, description):
+        with print_duration(f"job list {description}"):
+            jobs = await self._client.list_jobs()
+        assert sum(job.round_count for job in jobs[1:]) == self._arguments.rounds
+        with print_duration(f"status {description}"):
+            await self._client.get_status()
+
+    async def time_failover(self):
+        status = await self.wait_for_status(is_healthy)
+        with print_duration("leader kill to two saved rounds"):
+            self._nodes[f"coordinator-{status.replication.leader_id}"].kill()
+            await self.wait_for_rounds(status.saved_round_count + 3)
+
+    async def time_join(self):
+        """Return the ID of the follower whose disk is replaced."""
+        status = await self.wait_for_status(is_healthy)
+        key = next(key for key in itertools.count() if key != status.replication.leader_id)
+        node, directory = self._nodes[f"coordinator-{key}"], self._layout.get_data_directory(f"coordinator-{key}")
+        incarnation = status.replication.replicas[key].incarnation
+        node.kill()
+        directory.rename(self._layout.directory / "replaced-disk")
+        started_at = time.monotonic()
+        with print_duration("EMPTY REPLICA, from its launch until it votes"):
+            node.start()
+            joined = await self.wait_for_status(
+                lambda item: is_healthy(item) and item.replication.replicas[key].incarnation != incarnation
+            )
+        rate = (joined.saved_round_count - status.saved_round_count) / (time.monotonic() - started_at)
+        print(f"  its CPU time: {sum(psutil.Process(node.pid).cpu_times()[:2]):.1f} s; rounds/s meanwhile: {rate:.1f}")
+        return key
+
+    async def run(self):
+        client, round_count = self._client, self._arguments.rounds
+        with print_duration("launch to first saved round"):
+            await self.wait_for_rounds(round_count + 1)
+        await self.time_queries("after the start")
+        await self.wait_for_rounds(round_count + 20)
+        await self.time_failover()
+        key = await self.time_join()
+        joined_at, joined = time.monotonic(), await client.get_status()
+        with print_duration("handover to that replica"):
+            await client.call_leader(HandOverLeadership(key), int)
+        await self.time_queries("at that replica")
+        with print_duration("last model of the first ended job"):
+            await client.get_model(job_number=2)
+        if self._arguments.wait_for_history:
+            status = await self.wait_for_status(lambda item: not item.replication.replicas[key].deferred_entry_count)
+            duration_s = time.monotonic() - joined_at
+            rate = (status.saved_round_count - joined.saved_round_count) / duration_s
+            print(f"its copy of the old aggregates: {duration_s:.1f} s more; rounds/s meanwhile: {rate:.1f}")
+        for before_round_id in (round_count // 100 + 1, round_count + 1):
+            with print_duration(f"prune before round {before_round_id:,}"):
+                await prune_aggregates(client, before_round_id)
+
+
+def run_benchmark(layout, arguments):
+    harness = Harness(layout, lambda _: None)
+    with harness.cluster:
+        federation = provision_local_run(SCENARIO, layout, harness.cluster.port_allocator)
+        directories = [layout.get_data_directory(f"coordinator-{key}") for key in range(len(federation.coordinators))]
+        config = load_coordinator_config(layout.cluster_directory / "coordinator-0")
+        with print_duration(f"building {arguments.rounds:,} rounds of {arguments.jobs} jobs"):
+            write_logs(directories, config, arguments.rounds, arguments.jobs, arguments.aggregate_bytes)
+        size_bytes = sum(path.stat().st_size for path in (directories[0] / "replica" / "log").iterdir())
+        print(
+            f"log: {size_bytes / 1e6:.0f} MB; job index: {(directories[0] / 'jobs.json').stat().st_size / 1e6:.0f} MB"
         )
-    yield JobChanged("stopped", model.digest, False)
+
+        async def run_nodes():
+            await harness.add_proxies(federation)
+            async with OperatorClient(harness.cluster.load_operator_config()) as client, asyncio.TaskGroup() as tasks:
+                nodes = tasks.create_task(harness.run(list_daemon_names(layout.cluster_directory)))
+                await Benchmark(harness, layout, client, arguments).run()
+                nodes.cancel()
+
+        uvloop.run(run_nodes())
 
 
-async def write_backup(directory, round_count, job_count):
-    job_round_count = round_count // job_count
-    async with RoundStore(directory) as store:
-        for first_round_id in range(1, round_count, job_round_count):
-            model, records = create_finished_model(job_round_count), []
-            index, entry_hash = store.head_state.index, store.head_state.head_hash
-            for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
-                entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64), ENTRY_FORMAT_VERSION)
-                records.append(LogRecord(entry, Ballot(), index))
-                index, entry_hash = entry.index, entry.entry_hash
-            await store.append_records(records, {model.digest: model.serialize()})
-    write_manifest(
-        directory,
-        BackupManifest(1, federation_name="test", authority_public_key=DIGEST, index=index, entry_hash=entry_hash),
-    )
-
-
-async def time_operation(description, operation):
-    started_at = time.process_time()
-    result = await operation
-    print(f"{description}: {1000 * (time.process_time() - started_at):.0f} ms of CPU time")
-    return result
-
-
-async def run_benchmark(directory, round_count, job_count):
-    await write_backup(directory, round_count, job_count)
-    log = BackupLog(directory)
-    await time_operation("build the job index", Archive(log, directory).job_index.save_file(min_entry_count=1))
-    jobs = await time_operation("list the jobs", Archive(log, directory).list_jobs())
-    assert sum(job.round_count for job in jobs) == round_count
-    progress = await time_operation("load the first job", Archive(log, directory).get_progress(1))
-    assert progress.job_id == jobs[0].job_id
-    history = await time_operation("build the dashboard's history", build_history(Archive(log, directory)))
-    assert sum(column.bucket.saved_count for column in history.columns) == jobs[-1].round_count
-    assert 7.9 < history.columns[-1].epsilon <= 8
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=100_000)
+    parser.add_argument("--jobs", type=int, default=200, help="A divisor of --rounds.")
+    parser.add_argument("--aggregate-bytes", type=int, default=64)
+    parser.add_argument("--wait-for-history", action="store_true", help="Also time the copy of the old aggregates.")
+    arguments = parser.parse_args()
+    raise_open_file_limit()
+    directory = Path(tempfile.mkdtemp(prefix="long-log-"))
+    try:
+        run_benchmark(RunLayout(directory / "run"), arguments)
+    finally:
+        shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=100_000, help="A multiple of 1,000.")
-    parser.add_argument("--jobs", type=int, default=20, help="A divisor of --rounds.")
-    arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory_name:
-        asyncio.run(run_benchmark(Path(directory_name), arguments.rounds, arguments.jobs))
+    main()

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
+from padsum.coordinator import retention
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.models import ModelStore
@@ -71,6 +72,7 @@ async def test_backup_is_extended_repaired_and_restores_all_disks(cluster, tmp_p
     for key, config in enumerate(cluster.configs):
         cluster.wipe_disk(key)
         await restore_backup(config, backup_directory)
+        assert (config.data_directory / "jobs.json").read_bytes() == (backup_directory / "jobs.json").read_bytes()
     cluster.start()
     await cluster.assert_no_loss()
 
@@ -638,3 +640,17 @@ async def test_restore_refuses_a_log_without_a_readable_first_entry(cluster, tmp
 
     with pytest.raises(BackupError, match="no entry can be restored"):
         await restore_backup(config, tmp_path / "backup", accepted_loss_index=1)
+
+
+async def test_prune_may_take_longer_than_the_request_timeout(cluster, monkeypatch):
+    async def prune_slowly(*arguments):
+        await asyncio.sleep(3)
+        return await retention.prune_aggregates(*arguments)
+
+    monkeypatch.setattr("padsum.transport.rpc.KEEPALIVE_INTERVAL_S", 0.1)
+    monkeypatch.setattr("padsum.operations.client.REQUEST_TIMEOUT_S", 2.0)
+    monkeypatch.setattr("tests.support.replicas.prune_aggregates", prune_slowly)
+    await cluster.save_rounds(2, has_checkpoint=True)
+    round_id = cluster.saved_entries[-1].body.round_id
+    async with OperatorClient(load_operator_config(cluster.directory)) as client:
+        assert await prune_aggregates(client, round_id) == round_id

@@ -6,6 +6,7 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from padsum.aggregator.links import is_link_opening
@@ -13,6 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.job_changes import end_interrupted_jobs
+from padsum.coordinator.job_index_copies import FetchJobIndex, serve_job_index
 from padsum.coordinator.model_loading import ModelLoading, describe_missing_model
 from padsum.coordinator.models import ModelStore, create_configured_model, summarize_job
 from padsum.coordinator.operator import OperatorService
@@ -76,7 +78,9 @@ class Coordinator:
         self.replica.drain = self.drain
         self.replica.get_roster = lambda: self._get_roster().roster
         # Answers to other coordinators besides those of replication, by the type of the request.
-        self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
+        self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {
+            FetchJobIndex: partial(serve_job_index, self.operators.archive.job_index)
+        }
 
     async def run(self, context: ssl.SSLContext | None) -> None:
         """Serve until cancelled, and then drain. `context` is None on a simulated network."""

@@ -52,6 +52,11 @@ class JobEntries(msgspec.Struct):
         row = self[bisect_left(self, round_id, key=attrgetter("round_id"))]
         return row.entry_index if row.round_id == round_id else None
 
+    def find_last_index(self, round_id: int) -> int:
+        """Return the index of the last entry before the job's first saved round above `round_id`, or 0."""
+        row_count = bisect_right(self, round_id, key=attrgetter("round_id"))
+        return self[row_count - 1].entry_index if row_count else 0
+
     def iterate_backwards(self, first_index: int, last_index: int) -> Iterator[EntryRow]:
         get_index = attrgetter("entry_index")
         start, stop = bisect_left(self, first_index, key=get_index), bisect_right(self, last_index, key=get_index)

@@ -1,12 +1,12 @@
 """Where each job lies in the round log, and its timeline.
 
 Every figure is copied from a job's model, or from the entry that the leader wrote with it. The file is a cache: a
-missing, damaged or outdated one is rebuilt from the log.
+missing, damaged or outdated one is replaced by another coordinator's, or else rebuilt from the log.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -38,8 +38,13 @@ FILE_NAME = "jobs.json"
 # The file is written once it is this many entries behind the log, plus one for each SAVED_BYTES_PER_ENTRY of its size.
 SAVE_INTERVAL_ENTRY_COUNT = 512
 SAVED_BYTES_PER_ENTRY = 4096
+# An index that is this many entries behind the log asks for a later copy, and again whenever it has read as many.
+COPY_ENTRY_COUNT = 32_768
+READ_TIMEOUT_S = 5.0
 
 JobBody = RoundSaved | RoundAbandoned | JobChanged | JobScheduled
+# Yields other coordinators' files that end at one of the given entry indexes.
+CopyFinder = Callable[[range], AsyncGenerator[bytes, None]]
 
 
 class IndexedJob(msgspec.Struct):
@@ -88,6 +93,7 @@ class JobIndex:
         self._write_file = write_file
         self._log = log
         self._path = directory / FILE_NAME
+        self.find_copies: CopyFinder | None = None
         self._content = _read_file(self._path)
         self._saved_index, self._saved_bytes = self._content.index, 0
         self._lock = asyncio.Lock()
@@ -120,20 +126,13 @@ class JobIndex:
             if self._finished_read_number > started_count:
                 return list(self._content.jobs)
             self._started_read_count, self._finished_read_number = self._started_read_count + 1, 0
-            last_entries = await self._log.read_entries(self._content.index, 1) if self._content.index else []
-            if [entry.entry_hash for entry in last_entries] != [self._content.entry_hash]:
+            if not await self._is_of_log(self._content):
                 self._content = _IndexFile(FORMAT_VERSION)
-            content, last_entry = self._content, None
-            try:
-                async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
-                    spent_cost = await self._read_spent_cost(entry)
-                    if (job := _apply_entry(content, entry)) is not None and job.timeline is not None:
-                        job.timeline.add_entry(entry, spent_cost)
-                    last_entry = entry
-            finally:
-                if last_entry is not None:
-                    content.index, content.entry_hash = last_entry.index, last_entry.entry_hash
-            number = 0
+            for last_index in range(self._content.index + COPY_ENTRY_COUNT, self._log.state.index, COPY_ENTRY_COUNT):
+                if last_index > self._content.index and not await self._adopt_copy(last_index):
+                    await self._read_entries(last_index)
+            await self._read_entries(self._log.state.index)
+            content, number = self._content, 0
             for job in content.jobs:
                 await self._complete_job(job)
                 if job.series_id == UNNAMED_JOB_ID or not job.info.number:
@@ -186,6 +185,39 @@ class JobIndex:
                 index, data = self._content.index, encode_with_checksum(self._content, msgspec.json)
             await asyncio.to_thread(self._write_file, self._path, data)
             self._saved_index, self._saved_bytes = index, len(data)
+
+    async def read_file(self, indexes: range) -> bytes:
+        """Return the file for another coordinator, or nothing unless it is readable and ends at one of `indexes`."""
+        with contextlib.suppress(OSError, TimeoutError):
+            if self._saved_index in indexes:
+                return await asyncio.wait_for(asyncio.to_thread(self._path.read_bytes), READ_TIMEOUT_S)
+        return b""
+
+    async def _is_of_log(self, content: _IndexFile) -> bool:
+        last_entries = await self._log.read_entries(content.index, 1) if content.index else []
+        return [entry.entry_hash for entry in last_entries] == [content.entry_hash]
+
+    async def _adopt_copy(self, min_index: int) -> bool:
+        """Return whether another coordinator's file, which ends at `min_index` or later, has replaced the content."""
+        if self.find_copies is not None:
+            async with contextlib.aclosing(self.find_copies(range(min_index, self._log.state.index + 1))) as copies:
+                async for data in copies:
+                    if (content := _decode_file(data)).index >= min_index and await self._is_of_log(content):
+                        self._content = content
+                        return True
+        return False
+
+    async def _read_entries(self, last_index: int) -> None:
+        content, last_entry = self._content, None
+        try:
+            async for entry in iterate_entries(self._log, content.index + 1, last_index):
+                spent_cost = await self._read_spent_cost(entry)
+                if (job := _apply_entry(content, entry)) is not None and job.timeline is not None:
+                    job.timeline.add_entry(entry, spent_cost)
+                last_entry = entry
+        finally:
+            if last_entry is not None:
+                content.index, content.entry_hash = last_entry.index, last_entry.entry_hash
 
     async def _complete_job(self, job: IndexedJob) -> None:
         """Add to `job` what only a model holds."""
@@ -309,8 +341,15 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
 
 
 def _read_file(path: Path) -> _IndexFile:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        content = decode_with_checksum(path.read_bytes(), _IndexFile, msgspec.json)
+    try:
+        return _decode_file(path.read_bytes())
+    except OSError:
+        return _IndexFile(FORMAT_VERSION)
+
+
+def _decode_file(data: bytes) -> _IndexFile:
+    with contextlib.suppress(msgspec.DecodeError):
+        content = decode_with_checksum(data, _IndexFile, msgspec.json)
         if content.format_version == FORMAT_VERSION:
             return content
     return _IndexFile(FORMAT_VERSION)

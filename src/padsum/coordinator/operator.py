@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from cryptography import x509
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.job_control import JobControl
+from padsum.coordinator.job_index_copies import fetch_job_indexes
 from padsum.coordinator.log_summary import predict_outcomes
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
@@ -98,6 +100,8 @@ class OperatorService:
         self._replica, self._models = replica, models
         self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
         self._remaining_archive = Archive(replica.remaining_log, config.data_directory, models.load_model)
+        for archive in (self.archive, self._remaining_archive):
+            archive.job_index.find_copies = partial(fetch_job_indexes, replica)
         self._get_term = get_term
         self.status_builder = StatusBuilder(config, replica, list_aggregators)
         self.rosters = LatestRoster(config, lambda: replica.state.signed_roster, write_file)

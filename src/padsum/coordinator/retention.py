@@ -75,7 +75,8 @@ def plan_prunes(
     prunes, first_indexes = {}, dict(pruned_indexes)
     for job in jobs:
         first_index = first_indexes.setdefault(job.series_id, job.entries[0].entry_index)
-        last_index = job.entries[-1].entry_index if scope.before_index is None else scope.before_index
+        last_index = job.entries.find_last_index(scope.before_round_id)
+        last_index = min(last_index, last_index if scope.before_index is None else scope.before_index)
         for row in job.entries.iterate_checkpoints(first_index + 1, last_index):
             is_usable = row.kind == EntryKind.SAVED_CHECKPOINT or (
                 row.kind == EntryKind.CHANGED and row.round_id and job.has_ended

@@ -242,6 +242,7 @@ async def _extend_backup(client: OperatorClient, store: RoundStore, position: Lo
         statuses,
         key=lambda replica_id: (
             statuses[replica_id].commit_index < position.index,
+            statuses[replica_id].own_replica.deferred_entry_count > 0,
             statuses[replica_id].leader_id == replica_id,
         ),
     )

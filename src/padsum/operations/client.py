@@ -17,7 +17,12 @@ from padsum.config.site import read_site_settings
 from padsum.config.trust import install_trust
 from padsum.coordinator import requests
 from padsum.coordinator.lineage import build_entry_summary
-from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus, UnverifiedLogError
+from padsum.coordinator.maintenance_requests import (
+    GetLogPosition,
+    GetReplicationStatus,
+    PruneAggregates,
+    UnverifiedLogError,
+)
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
@@ -278,8 +283,9 @@ class OperatorClient:
             try:
                 if (leader := find_leader_status(statuses)) is not None:
                     client = self.coordinators[leader.coordinator_id]
-                    # A query's reply grows with the model, and a change of the job waits for the active round.
-                    is_long = isinstance(request, requests.LeaderQuery | JobRequest)
+                    # A query's reply grows with the model, a change of the job waits for the active round, and a
+                    # prune may have to index the log first.
+                    is_long = isinstance(request, requests.LeaderQuery | JobRequest | PruneAggregates)
                     return await (client.transfer if is_long else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
             except UnverifiedLogError:
                 raise
@@ -288,7 +294,8 @@ class OperatorClient:
             except RpcUnavailableError as error:
                 if isinstance(request, JobRequest):
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
-                problem = str(error)
+                if get_monotonic_time() > deadline:
+                    raise NoLeaderError(f"the leader does not answer: {error}") from None
             if get_monotonic_time() > deadline:
                 raise NoLeaderError(f"no coordinator leads: {problem}" if problem else "the leader does not answer")
             await asyncio.sleep(LEADER_RETRY_S)

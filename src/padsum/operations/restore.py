@@ -8,6 +8,7 @@ from pathlib import Path
 
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.archive import Archive
+from padsum.coordinator.job_index import FILE_NAME as INDEX_FILE_NAME
 from padsum.coordinator.job_index import IndexedJob
 from padsum.coordinator.log_reader import iterate_indexes
 from padsum.coordinator.round_log import RoundStore
@@ -27,7 +28,7 @@ from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundSaved
 from padsum.replication.blobs import has_digest
 from padsum.replication.records import LogPosition
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
-from padsum.storage import list_directory, lock_directory, merge_directory
+from padsum.storage import list_directory, lock_directory, merge_directory, write_durably
 
 STAGING_DIRECTORY_NAME = ".padsum-restore"
 
@@ -70,6 +71,9 @@ async def restore_backup(
                 merge_directory(path, replica_directory / path.name)
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
+        # Without this cache, or if it belongs to another log, the coordinator reads the whole log for a job list.
+        with contextlib.suppress(OSError):
+            write_durably(config.data_directory / INDEX_FILE_NAME, (backup_directory / INDEX_FILE_NAME).read_bytes())
     return backup.state
 
 

@@ -15,6 +15,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import ConfigError, PadsumError
 from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
+from padsum.replication.backfill import Backfill, copy_segments, find_deferrable_index
 from padsum.replication.comparison import LogComparer
 from padsum.replication.environment import Environment
 from padsum.replication.errors import BlobUnavailableError, ReplicationError
@@ -74,6 +75,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._reader = HedgedReader(self._store, self._peers)
         self._stager = BlobStager(self._store, self._peers, self._advance_machine)
+        self._backfill = Backfill(self._store, self._peers)
         self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
@@ -279,7 +281,24 @@ class Driver(ABC, Generic[EntryT, StateT]):
         spare_ids = [item.replica_id for item in followers if item.is_voter and not item.local.degradation]
         other_ids = [report.replica_id for report in view.reports if operation.source_ids and report is not view.own]
         source_ids = dict.fromkeys([*spare_ids, *operation.source_ids, *other_ids])
-        return sorted(source_ids, key=lambda replica_id: not self._peers.by_id[replica_id].is_answering)
+        partial_ids = {key for key, item in self._peers.heartbeats.items() if item.status.deferred_entry_count}
+        return sorted(source_ids, key=lambda key: (not self._peers.by_id[key].is_answering, key in partial_ids))
+
+    async def _copy_old_segments(self, operation: effects.WriteLog) -> None:
+        """Shorten a long copy of a leader's log. `copy_log` takes over wherever this ends."""
+        store, peers, view = self._store, self._peers, self._machine.view
+        min_index = store.head_state.index + self._environment.disk.min_deferred_entry_count
+        if operation.parent.index < min_index or (leader := self._machine.find_leader(view.reports)) is None:
+            return
+        heartbeats = [peers.heartbeats[peer.replica_id] for peer in peers.get_live_peers()]
+        last_index = min(find_deferrable_index(heartbeats, leader, view.majority), operation.parent.index - 1)
+        if last_index >= min_index and leader.replica_id in operation.source_ids:
+            for source in peers.iterate_sources(self._list_source_ids(operation)):
+                try:
+                    await copy_segments(store, source, last_index, operation.parent, peers.fetch_blob)
+                    return
+                except PadsumError as error:
+                    logger.info("cannot copy whole segments after index=%d: %s", store.head_state.index, error)
 
     def _is_log_given_up(self, operation: effects.WriteLog) -> bool:
         """Return whether this replica is joining a log that covers its work by a forced recovery."""
@@ -296,6 +315,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             if store.damaged_segments and self._is_log_given_up(operation):
                 # No peer can repair a segment of that log.
                 await store.discard_damaged_end()
+            await self._copy_old_segments(operation)
             for source in self._peers.iterate_sources(self._list_source_ids(operation)):
                 try:
                     await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
@@ -303,6 +323,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
                     error = copy_error
             if not await store.has_entry(parent.index, parent.entry_hash):
                 raise error
+            await self._backfill.copy_current_blobs()
             if store.progress.promised_generation < operation.generation:
                 await store.save_progress(promised_generation=operation.generation)
             if operation.records:
@@ -412,6 +433,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             etcd_size_bytes=etcd.status.database_size_bytes if etcd.status else 0,
             etcd_version=etcd.version,
             damaged_file_count=damaged_blob_count + len(store.damaged_segments),
+            deferred_entry_count=len(store.deferred_indexes),
             incarnation=own.incarnation[0],
             duplicated_ids=self._peers.list_duplicated_ids(),
             undialable_ids=tuple(peer.replica_id for peer in self._peers.get_live_peers() if not peer.is_answering),

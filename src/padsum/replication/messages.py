@@ -9,10 +9,13 @@ from padsum.compatibility import Extensible
 from padsum.replication.records import Ballot, EntryT, LogPosition, LogRecord
 
 MAX_FETCHED_RECORD_COUNT = 512
+MAX_FETCHED_SEGMENT_COUNT = 64
+MAX_FETCHED_BLOB_COUNT = 8192
 # A batch of records ends with the one that takes its blobs past this size.
 BATCH_BLOB_BYTES = 16 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 FaultCause = Literal["disk", "link", "route", "etcd", "lag"]
 RecoveryBasis = Literal["quorum", "forced"]
 # The random ID of a process, and the number of promises that it has withdrawn.
@@ -268,6 +271,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     etcd_size_bytes: int = 0
     etcd_version: str = ""
     damaged_file_count: int = 0
+    # The old entries whose blobs it has yet to copy.
+    deferred_entry_count: int = 0
     incarnation: str = ""
     # Why its disk or its etcd member fails.
     problem: str | None = None
@@ -341,14 +346,28 @@ class RecordBatch(Struct, Generic[EntryT], frozen=True):
 
 
 class FetchBlob(Request, frozen=True):
-    digest: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    digest: Digest
+
+
+class FetchBlobs(Request, frozen=True):
+    """The reply has each blob, or None, up to the one that takes their size past BATCH_BLOB_BYTES."""
+
+    digests: Annotated[list[Digest], Meta(min_length=1, max_length=MAX_FETCHED_BLOB_COUNT)]
 
 
 class FetchSegment(Request, frozen=True):
     first_index: Index
 
 
-FetchRequest = FetchRecords | FetchBlob | FetchSegment
+class FetchSegments(Request, frozen=True):
+    """The receiver refuses unless its log contains `target`, and it has committed the entries of all those segments."""
+
+    first_index: Index
+    count: Annotated[int, Meta(ge=1, le=MAX_FETCHED_SEGMENT_COUNT)]
+    target: LogPosition
+
+
+FetchRequest = FetchRecords | FetchBlob | FetchBlobs | FetchSegment | FetchSegments
 
 
 class AddEtcdLearner(Request, frozen=True):

@@ -193,7 +193,7 @@ class _Deletion:
                 digests.difference_update(*map(log_format.get_blob_digests, chain))
         digests.difference_update(self._archive_entries, await store.list_replaced_digests())
         while digests:
-            async with store.lock:
+            async with store.deletion_lock, store.lock:
                 await self._require_prune([self._last_position])
                 await keep_later_blobs()
                 deleted = [digests.pop() for _ in range(min(len(digests), DELETE_BATCH_COUNT))]
@@ -221,6 +221,9 @@ async def _find_intact_checkpoint(store: AnyStore, series_id: str, indexes: rang
             is_candidate = log_format.is_checkpoint(entry) and log_format.get_series_id(entry) == series_id
             if is_candidate and await store.verify_blobs(entry):
                 return entry
+            if is_candidate and entry.index in store.deferred_indexes:
+                # The scrubber now fetches this one. Without that, each series would read the whole log in vain.
+                return None
     return None
 
 

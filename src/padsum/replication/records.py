@@ -7,7 +7,7 @@ from msgspec import Struct
 
 
 class ChainedEntry(Protocol):
-    """`index` counts from 1, and `entry_hash` covers `previous_hash`."""
+    """`index` counts from 1. `entry_hash` is the SHA-256 of the entry's MessagePack encoding."""
 
     @property
     def index(self) -> int: ...
@@ -61,6 +61,9 @@ class LogFormat(Protocol[EntryT, StateT]):
 
     def get_checkpoint_index(self, state: StateT, series_id: str) -> int:
         """Return the last checkpoint of a series that can get further entries, or else 0."""
+
+    def list_current_indexes(self, state: StateT) -> Sequence[int]:
+        """Return the entries whose blobs a leader needs to continue from `state`."""
 
     def get_result_digest(self, entry: EntryT) -> bytes | None:
         """Return the digest of the result that follows from `entry` and the last checkpoint, if it changes that."""

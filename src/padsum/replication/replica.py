@@ -112,6 +112,7 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(self._comparer.run())
                     tasks.create_task(self._watch_health())
                     tasks.create_task(self._reinstate_witnessed_entries())
+                    tasks.create_task(self._backfill.run(lambda: self.is_caught_up))
                     tasks.create_task(run_pruning(store, self._peers))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s

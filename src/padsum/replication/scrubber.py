@@ -41,7 +41,7 @@ async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int
         last_index, last_hash = await _read_segment_end(store, first_index)
         await store.run_read(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
         async for entry in store.iterate_entries(first_index, last_index + 1):
-            for digest in store.get_needed_digests(entry):
+            for digest in () if entry.index in store.deferred_indexes else store.get_needed_digests(entry):
                 with contextlib.suppress(DiskReadError):
                     if (size_bytes := await store.verify_blob(entry, digest)) is not None:
                         yield size_bytes

@@ -6,6 +6,7 @@ DamagedLogError follows only from successful reads. A failed one raises FileRead
 """
 
 import contextlib
+import hashlib
 import itertools
 import struct
 import zlib
@@ -18,7 +19,7 @@ import msgspec
 from padsum.errors import PadsumError, check_format_version
 from padsum.replication.correction import correct_payload
 from padsum.replication.disk import Disk
-from padsum.replication.errors import DamagedLogError, FormatVersionError
+from padsum.replication.errors import DamagedLogError, FormatVersionError, ReplicationError
 from padsum.replication.records import (
     EntryT,
     LogFormat,
@@ -48,6 +49,23 @@ class SegmentHeader(Versioned, frozen=True):
 
 class _Voters(msgspec.Struct):
     excluded_ids: tuple[int, ...] = ()
+
+
+class _ChainEnd(msgspec.Struct):
+    index: int = 0
+    head_hash: bytes = b""
+
+
+class _ChainLink(msgspec.Struct, gc=False):
+    previous_hash: bytes
+
+
+class _EncodedRecord(msgspec.Struct, gc=False):
+    entry: msgspec.Raw
+
+
+_decode_link = msgspec.msgpack.Decoder(_ChainLink).decode
+_decode_encoded_record = msgspec.msgpack.Decoder(_EncodedRecord).decode
 
 
 def encode_frame(value: object) -> bytes:
@@ -85,10 +103,13 @@ def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) ->
     """Return the intact payloads of a file that starts with a Versioned one. An absent file has none."""
     payloads = split_frames(read_if_exists(path, read_file) or b"")
     if payloads:
-        version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
-        if version not in (1, 2, 3):
-            check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
+        _check_version(path, msgspec.msgpack.decode(payloads[0], type=Versioned))
     return payloads
+
+
+def _check_version(path: Path, header: Versioned) -> None:
+    if header.format_version not in (1, 2, 3):
+        check_format_version(path, header.format_version, FORMAT_VERSION, FormatVersionError)
 
 
 def _get_size(payloads: Sequence[memoryview]) -> int:
@@ -191,6 +212,37 @@ class SegmentFiles(Generic[EntryT, StateT]):
                 self._disk.append_durably(self.get_path(start), offset, data)
             offset += len(data)
         self._end = records[-1].entry.index, offset
+
+    def scan_copy(self, first_index: int, data: bytes) -> tuple[bytes, bytes]:
+        """Verify the checksums and the hash chain of a peer's full segment. Return the hashes before and after it.
+
+        This decodes neither the state nor a body, and reads no file.
+        """
+        payloads = split_frames(data)
+        if len(payloads) == self.entry_count + 1 and _get_size(payloads) == len(data):
+            with contextlib.suppress(msgspec.DecodeError):
+                header = msgspec.msgpack.decode(payloads[0], type=SegmentHeader)
+                _check_version(self.get_path(first_index), header)
+                start = msgspec.msgpack.decode(header.state, type=_ChainEnd)
+                entries = [_decode_encoded_record(payload).entry for payload in payloads[1:]]
+                hashes = [start.head_hash, *[hashlib.sha256(entry).digest() for entry in entries]]
+                if start.index + 1 == first_index and hashes[:-1] == [_decode_link(x).previous_hash for x in entries]:
+                    return hashes[0], hashes[-1]
+        raise ReplicationError(f"the source has sent a damaged segment with first_index={first_index}")
+
+    def append_copies(self, contents: Sequence[bytes]) -> tuple[LogSnapshot[StateT], LogRecord[EntryT]]:
+        """Durably add scanned segments after a write that has filled one. Return their last state and record."""
+        end, self._end = self._end, None
+        if end is None or end[0] % self.entry_count:
+            raise ReplicationError(f"the last write to {self.directory} has not ended a segment")
+        first_indexes = range(end[0] + 1, end[0] + 1 + len(contents) * self.entry_count, self.entry_count)
+        payloads = split_frames(contents[-1])
+        snapshot = self._replay_segment(first_indexes[-1], payloads)
+        # In this order and one at a time, so that a crash leaves no gap.
+        for first_index, data in zip(first_indexes, contents, strict=True):
+            self._disk.write_durably(self.get_path(first_index), data)
+        self._end = snapshot.state.index, len(contents[-1])
+        return snapshot, self.decode_record(payloads[-1])
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
         """Raise DamagedLogError unless the hash chain on the device leads to `last_hash` at `last_index`."""

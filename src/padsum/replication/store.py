@@ -70,6 +70,7 @@ class Progress(Versioned, frozen=True):
 
     By series, the blobs before `released_indexes` are released, and those before `deleted_indexes` are deleted.
     A series that the latter lacks starts after `scanned_index`. `checkpoint` is the highest released index.
+    The blobs of the entries in `range(*deferred_range)` have yet to be copied.
     """
 
     promised_generation: int = 0
@@ -77,6 +78,7 @@ class Progress(Versioned, frozen=True):
     released_indexes: dict[str, int] = msgspec.field(default_factory=dict)
     deleted_indexes: dict[str, int] = msgspec.field(default_factory=dict)
     scanned_index: int = 0
+    deferred_range: tuple[int, int] = (0, 0)
 
 
 class CommitMarker(Versioned, frozen=True):
@@ -105,6 +107,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.segments = SegmentFiles(directory / "log", log_format, disk)
         self.blobs = BlobFiles(directory, log_format.is_transient, disk)
         self.lock = asyncio.Lock()
+        # Held, before `lock`, while a prune deletes blobs, and instead of `lock` while deferred ones are written.
+        self.deletion_lock = asyncio.Lock()
         self.changed = ConditionNotifier()
         self.snapshots = [LogSnapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
@@ -174,6 +178,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
         last_index = self.head_state.index
         first_index = max((index for index in self.damaged_segments if index <= last_index), default=0)
         return first_index, first_index and min(first_index + self.segments.entry_count - 1, last_index)
+
+    @property
+    def deferred_indexes(self) -> range:
+        """The entries whose blobs may be absent, although nothing is damaged."""
+        return range(*self.progress.deferred_range)
 
     @property
     def is_stalled(self) -> bool:
@@ -394,6 +403,20 @@ class ReplicaStore(Generic[EntryT, StateT]):
             await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
 
+    async def append_segments(self, contents: Sequence[bytes]) -> None:
+        """Durably add a peer's scanned and committed segments, without their blobs. They extend the last write."""
+        first_index, deferred = self.head_state.index + 1, self.deferred_indexes
+        stop_index = first_index + len(contents) * self.segments.entry_count
+        await self.save_progress(deferred_range=(min([first_index, *deferred[:1]]), stop_index))
+        ends: list[tuple[LogSnapshot[StateT], LogRecord[EntryT]]] = []
+        try:
+            await self.run_write(lambda: ends.append(self.segments.append_copies(contents)), sum(map(len, contents)))
+        finally:
+            # A completed write extends the log even if the caller is cancelled.
+            for snapshot, record in ends:
+                self.snapshots, self._records = [snapshot], {record.entry.index: record}
+                self.changed.notify()
+
     async def stage_blobs(self, draft: EntryT, blobs: Sequence[bytes]) -> None:
         """Verify and durably store the blobs of a later entry with the body of `draft`. This needs no `lock`."""
         contents, state = dict(zip(self.log_format.get_blob_digests(draft), blobs, strict=False)), self.state
@@ -521,7 +544,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.unreadable_files.pop(path, None)
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
-        await self._write_blobs([(entry, digest, data)], lambda: None)
+        await self.write_blobs([(entry, digest, data)])
+
+    async def write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]]) -> None:
+        """Durably store each (entry, digest, content)."""
+        await self._write_blobs(items, lambda: None)
 
     def commit_position(self, position: LogPosition) -> None:
         """Mark the entries up to `position` as committed, if the log contains it."""
@@ -629,7 +656,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
             if checkpoint.index and await self.has_entry(checkpoint.index, checkpoint.entry_hash):
                 self.released_indexes = self.progress.released_indexes or {UNNAMED_JOB_ID: checkpoint.index}
         if not self.released_indexes:
-            self.progress = Progress(FORMAT_VERSION, self.progress.promised_generation)
+            generation, deferred_range = self.progress.promised_generation, self.progress.deferred_range
+            self.progress = Progress(FORMAT_VERSION, generation, deferred_range=deferred_range)
 
     async def _read_snapshot(self, index: int) -> LogSnapshot[StateT]:
         if index < self.state.index:

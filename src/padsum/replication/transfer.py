@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Protocol, TypeVar
 
 from msgspec import Raw
@@ -15,8 +15,10 @@ from padsum.replication.messages import (
     BATCH_BLOB_BYTES,
     MAX_FETCHED_RECORD_COUNT,
     FetchBlob,
+    FetchBlobs,
     FetchRecords,
     FetchRequest,
+    FetchSegments,
     RecordBatch,
 )
 from padsum.replication.records import LogPosition, LogRecord, bind_entry_type
@@ -27,6 +29,7 @@ from padsum.storage import FileReadError
 PREFETCHED_BATCH_COUNT = 4
 
 Reply = TypeVar("Reply")
+Item = TypeVar("Item")
 
 
 class Source(Protocol):
@@ -36,6 +39,11 @@ class Source(Protocol):
 async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
     if isinstance(request, FetchRecords):
         return await read_batch(store, request)
+    if isinstance(request, FetchSegments):
+        return await _read_segments(store, request)
+    if isinstance(request, FetchBlobs):
+        groups = await _read_blob_groups(store, [[digest] for digest in request.digests])
+        return [data for group in groups for data in group.values()]
     if isinstance(request, FetchBlob):
         if (data := await store.read_blob(request.digest)) is None:
             raise BlobUnavailableError(f"this coordinator has no intact copy of blob {request.digest.hex()}")
@@ -46,8 +54,7 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
 
 
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
-    if not await store.has_entry(request.target.index, request.target.entry_hash):
-        raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
+    await _require_entry(store, request.target)
     indexes = store.state.pruned_indexes
     prunes = max(indexes.values(), default=0), indexes if request.with_pruned_indexes else {}
     records = await store.read_records(request.first_index, request.count)
@@ -55,6 +62,21 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
         omitted_digests = [digest for record in records for digest in store.get_needed_digests(record.entry)]
         return RecordBatch(records, {}, omitted_digests, *prunes)
     needed_digests = [store.get_needed_digests(record.entry) for record in records]
+    batch = RecordBatch[Any]([], {}, [], *prunes)
+    for record, blobs in zip(records, await _read_blob_groups(store, needed_digests), strict=False):
+        batch.records.append(record)
+        for digest, data in blobs.items():
+            if data is not None:
+                batch.blobs[digest] = data
+                store.recent_blob_sizes.append(len(data))
+            elif store.get_needed_digests(record.entry):
+                store.damaged_blobs[digest] = record.entry
+                batch.missing_digests.append(digest)
+    return batch
+
+
+async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) -> list[dict[bytes, bytes | None]]:
+    """Return the blobs of each group of digests, up to the one that takes their size past BATCH_BLOB_BYTES."""
     read_errors: list[FileReadError] = []
 
     def read_blob(digest: bytes) -> bytes | None:
@@ -65,30 +87,38 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
             read_errors.append(error)
             return None
 
-    def read_blobs() -> list[dict[bytes, bytes | None]]:
-        """Return the blobs of each record, up to the one that takes their size past BATCH_BLOB_BYTES."""
-        record_blobs: list[dict[bytes, bytes | None]] = []
-        size_bytes = 0
-        for digests in needed_digests:
-            record_blobs.append({digest: read_blob(digest) for digest in digests})
-            size_bytes += sum(len(data or b"") for data in record_blobs[-1].values())
-            if size_bytes >= BATCH_BLOB_BYTES:
-                break
-        return record_blobs
-
-    batch = RecordBatch[Any]([], {}, [], *prunes)
-    for record, blobs in zip(records, await store.run_read(read_blobs), strict=False):
-        batch.records.append(record)
-        for digest, data in blobs.items():
-            if data is not None:
-                batch.blobs[digest] = data
-                store.recent_blob_sizes.append(len(data))
-            elif store.get_needed_digests(record.entry):
-                store.damaged_blobs[digest] = record.entry
-                batch.missing_digests.append(digest)
+    blobs = ({digest: read_blob(digest) for digest in digests} for digests in groups)
+    result = await store.run_read(lambda: _take_batch(blobs, lambda item: sum(map(len, filter(None, item.values())))))
     for error in read_errors:
         store.record_read_error(error)
+    return result
+
+
+async def _read_segments(store: AnyStore, request: FetchSegments) -> list[bytes]:
+    await _require_entry(store, request.target)
+    entry_count = store.segments.entry_count
+    first_indexes = range(request.first_index, request.first_index + request.count * entry_count, entry_count)
+    if first_indexes.stop - 1 > store.state.index:
+        raise ReplicationError(f"the source has not committed the entry with index={first_indexes.stop - 1}")
+    contents = await store.run_read(lambda: _take_batch(map(store.segments.read_content, first_indexes), len))
+    # Another log may have replaced this one during the read.
+    await _require_entry(store, request.target)
+    return contents
+
+
+def _take_batch(items: Iterable[Item], get_size: Callable[[Item], int]) -> list[Item]:
+    """Return the items up to the one that takes their size past BATCH_BLOB_BYTES."""
+    batch, size_bytes = [], 0
+    for item in items:
+        batch.append(item)
+        if (size_bytes := size_bytes + get_size(item)) >= BATCH_BLOB_BYTES:
+            break
     return batch
+
+
+async def _require_entry(store: AnyStore, position: LogPosition) -> None:
+    if not await store.has_entry(position.index, position.entry_hash):
+        raise ReplicationError(f"the source lacks the requested entry with index={position.index}")
 
 
 async def fetch_blob(sources: Iterable[Source], digest: bytes) -> bytes | None:
@@ -159,37 +189,55 @@ async def _append_batch(
                 store.damaged_blobs[digest] = record.entry
 
 
-async def _prefetch_batches(
-    store: AnyStore, source: Source, next_index: int, target: LogPosition
+def _prefetch_batches(
+    store: AnyStore, source: Source, first_index: int, target: LogPosition
 ) -> AsyncGenerator[RecordBatch[Any], None]:
-    """Yield the records from `next_index` to `target`, in order. The next batches travel while the caller writes."""
-    pending: deque[tuple[range, asyncio.Task[RecordBatch[Any]]]] = deque()
+    """Yield the records from `first_index` to `target`, in order."""
 
-    def request_batch(indexes: range) -> tuple[range, asyncio.Task[RecordBatch[Any]]]:
+    def fetch_batch(indexes: range) -> Coroutine[Any, Any, RecordBatch[Any]]:
         request = FetchRecords(indexes.start, len(indexes), store.has_space_for(indexes[-1]), target)
-        return indexes, asyncio.create_task(_fetch_batch(source, store.log_format.entry_type, request))
+        return _fetch_batch(source, store.log_format.entry_type, request)
 
-    # The first batch travels alone. It shows the size of the records, and whether the two logs meet there.
-    record_count, batch_count = MAX_FETCHED_RECORD_COUNT, 1
+    return prefetch_replies(
+        range(first_index, target.index + 1),
+        fetch_batch,
+        lambda batch: (len(batch.records), sum(map(len, batch.blobs.values()))),
+        # Without space only entries without blobs can be stored, so a whole batch would be discarded.
+        lambda: MAX_FETCHED_RECORD_COUNT if store.has_space else 1,
+    )
+
+
+async def prefetch_replies(
+    indexes: range,
+    fetch_reply: Callable[[range], Coroutine[Any, Any, Reply]],
+    measure_reply: Callable[[Reply], tuple[int, int]],
+    get_max_count: Callable[[], int],
+) -> AsyncGenerator[Reply, None]:
+    """Yield the replies for `indexes`, in order. The next ones travel while the caller writes.
+
+    `measure_reply` returns for how many of the requested indexes a reply has an item, and the bytes of those items.
+    """
+    pending: deque[tuple[range, asyncio.Task[Reply]]] = deque()
+    # The first request travels alone. It shows the size of the items, and whether the two logs meet there.
+    item_count, request_count = len(indexes), 1
     try:
         while True:
-            while len(pending) < batch_count and next_index <= target.index:
-                # Without space only entries without blobs can be stored, so a whole batch would be discarded.
-                end_index = min(next_index + (record_count if store.has_space else 1), target.index + 1)
-                pending.append(request_batch(range(next_index, end_index)))
-                next_index = end_index
+            while len(pending) < request_count and indexes:
+                requested_indexes = indexes[: min(item_count, get_max_count())]
+                pending.append((requested_indexes, asyncio.create_task(fetch_reply(requested_indexes))))
+                indexes = indexes[len(requested_indexes) :]
             if not pending:
                 return
-            batch = await pending[0][1]
-            remaining_indexes = pending.popleft()[0][len(batch.records) :]
+            received_count, size_bytes = measure_reply(reply := await pending[0][1])
+            remaining_indexes = pending.popleft()[0][received_count:]
             if remaining_indexes and pending:
-                pending.appendleft(request_batch(remaining_indexes))
+                pending.appendleft((remaining_indexes, asyncio.create_task(fetch_reply(remaining_indexes))))
             elif remaining_indexes:
-                next_index = remaining_indexes.start
+                indexes = range(remaining_indexes.start, max(indexes.stop, remaining_indexes.stop), indexes.step)
             # Requests aim at half of the source's limit, so that it seldom shortens a reply.
-            fitting_count = len(batch.records) * BATCH_BLOB_BYTES // (2 * sum(map(len, batch.blobs.values())) + 1)
-            record_count, batch_count = min(max(fitting_count, 1), MAX_FETCHED_RECORD_COUNT), PREFETCHED_BATCH_COUNT
-            yield batch
+            item_count = max(received_count * BATCH_BLOB_BYTES // (2 * size_bytes + 1), 1)
+            request_count = PREFETCHED_BATCH_COUNT
+            yield reply
     finally:
         for _, task in pending:
             task.cancel()

@@ -64,6 +64,10 @@ def find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
             summary = f"{name} runs, but {format_ids('coordinator', dialer_ids)} cannot connect to it"
             detail = "Check its firewall, and its address in `padsum member list`."
             yield Problem("warning", "coordinator_dial", summary, detail, name)
+        if replica.deferred_entry_count:
+            summary = f"{name} is still copying the aggregates of {replica.deferred_entry_count:,} old log entries"
+            detail = "Replace no other coordinator's disk or machine until it has finished."
+            yield Problem("warning", "coordinator_history", summary, detail, name)
         if replica.damaged_file_count:
             summary = f"{name}: {replica.damaged_file_count} damaged files await repair"
             yield Problem("warning", "damaged_files", summary, subject=name)
