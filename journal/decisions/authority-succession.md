@@ -10,10 +10,10 @@ Yet from the rotation on, the old key must certify nothing.
 |---|---|---|
 | How an outdated node verifies a new certificate | Two phases: distribute the root, and switch once all have it | A node that is down blocks the switch, and an old disk undoes the first phase |
 | | A cross certificate for a new name | Existing roots have path length 0 |
-| | A *link*: the old key certifies the new key under the **same name** | Chosen. Self-issued certificates do not count towards a path length (RFC 5280). OpenSSL 3.0 verifies through three links in the tests |
+| | A *link*: the old key certifies the new key under the **same name** | Chosen. Self-issued certificates do not count towards a path length (RFC 5280). OpenSSL 3.0.19 and 3.6.5 verify through three links |
 | How a current node verifies an old certificate | Trust the old root for a grace period | A stolen key works until its end, and a node that returns later is locked out |
 | | Trust it only for the keys in `inherited_keys` | Chosen. The check uses OpenSSL's verified chain, so a peer under a rotation that this node lacks passes too |
-| etcd | Links | Go counts self-issued certificates, and etcd cannot pin keys |
+| etcd | Links | Go counts self-issued certificates ("too many intermediates for path length constraint"), and etcd cannot pin keys |
 | | Trust only the current root, and replace every member | Chosen. A coordinator's revocation already does that. Coordinators learn the roster over their own connections, which need no etcd |
 | How certificates travel | A store at the coordinators, with requests from four kinds of daemon | More code, and it needs its own catch-up and backup |
 | | In the roster | Chosen. Gossip, the log and backups exist already |
@@ -49,3 +49,5 @@ On a shared 32-core machine, one run each:
 | 1,000 | 78 KB | 352 KB | 456 KB, 192 KB | 3.6 s |
 
 352 bytes per hospital fit the 640 that a hospital may send. Uncompressed, 615 would leave no room for a key record. A key server's limit for a roster rose from 1 to 4 MiB.
+
+Three rotations of a running cluster with 13 hospitals and a round every 0.5 s abandoned no round. The commands took 3.4, 2.1 and 6.5 s, and the longest gap between saved rounds was 2.1 s.

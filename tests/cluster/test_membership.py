@@ -8,6 +8,8 @@ import pytest
 from cryptography import x509
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_key_server_config
+from padsum.operations.authority import load_authority
+from padsum.operations.renewal import renew_certificates
 from padsum.transport.pem import read_certificate
 from padsum.transport.tls import create_client_context
 from tests.support.cluster import run_padsum
@@ -104,7 +106,8 @@ def test_certificate_list_shows_a_renewal_until_the_site_has_installed_it(cluste
     federation_path = tmp_path / "authority" / "federation.toml"
     federation_path.write_text(federation_path.read_text().replace("days = 365", "days = 400"))
     cluster.wait_for_inclusion(1)
-    run_padsum("certificate", "renew", tmp_path, "hospital-1")
+    # Unlike the command, this publishes no roster.
+    renew_certificates(load_authority(tmp_path), ["hospital-1"])
     assert "is not installed" in describe_hospital()
     run_padsum("certificate", "install", cluster.directory / "hospital-1", tmp_path / "renewed" / "hospital-1.pem")
     assert "renewal" not in describe_hospital()

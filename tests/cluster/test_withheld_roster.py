@@ -65,5 +65,4 @@ async def test_hospital_refuses_the_job_of_a_revoked_operator(tmp_path, monkeypa
         (directory / honest_name / "roster.json").write_bytes(msgspec.json.encode(signed_roster))
         start_task(run_server(directory / honest_name))
 
-        await wait_until_async(lambda: "revoked" in leader.statuses[0].problem, "the hospital refused the job")
-        assert not leader.statuses[0].is_ready
+        await wait_until_async(lambda: "revoked" in leader.refusals.get(0, ""), "the hospital has left the job")

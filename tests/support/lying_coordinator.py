@@ -46,6 +46,7 @@ class LyingCoordinator:
         self.subscriptions = {}
         self.received = defaultdict(list)
         self.signer = config.load_signer()
+        self.refusals = {}
         self._connections = {}
         self.assignments = {}
         self._plans = {}
@@ -230,6 +231,8 @@ class LyingCoordinator:
                 self._subscribe_hospital(hospital_id, message)
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = replace(message, plan_round_id=0, training_s=0.0, weight=1.0, import_id="")
+            elif isinstance(message, messages.Unsubscribe):
+                self.refusals[hospital_id] = message.problem
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))
