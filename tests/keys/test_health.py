@@ -1,5 +1,6 @@
 import math
 import os
+import sys
 from fractions import Fraction
 
 import numpy as np
@@ -90,8 +91,9 @@ def test_one_repeated_key_of_256_bits_fails():
 def test_device_key_stays_in_a_full_history_for_its_lifetime(monkeypatch, elapsed_s, is_refused):
     clock = ManualClock()
     monkeypatch.setattr(health, "get_monotonic_time", clock)
-    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 2)
-    tests, material = HealthTests(retention_s=900), generate_bytes(32 * health.HISTORY_SEGMENT_LENGTH)
+    monkeypatch.setattr(health, "MIN_SEGMENT_COUNT", 2)
+    monkeypatch.setattr(health, "DEVICE_SEGMENT_LENGTH", 1024)
+    tests, material = HealthTests(retention_s=900), generate_bytes(32 * health.DEVICE_SEGMENT_LENGTH)
     assert find_failures(material, tests=tests, key_bytes=32) == {}
     clock.now += elapsed_s
     for seed in range(1, 41):
@@ -107,8 +109,8 @@ def test_short_replay_of_a_device_is_found_at_any_shift(shift):
 
 
 def test_shifted_replay_is_found_in_every_segment_that_the_history_keeps(monkeypatch):
-    monkeypatch.setattr(health, "HISTORY_SEGMENT_LENGTH", 10)
-    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 3)
+    monkeypatch.setattr(health, "DEVICE_SEGMENT_LENGTH", 10)
+    monkeypatch.setattr(health, "MIN_SEGMENT_COUNT", 3)
     generator = np.random.default_rng(0)
     for block_count in range(3, 12):
         tests, blocks = HealthTests(retention_s=1e-9), [generator.bytes(320) for _ in range(block_count)]
@@ -134,8 +136,8 @@ def test_shortest_delivery_is_found_anywhere_in_earlier_ones():
 
 def test_history_that_is_full_of_live_key_stores_only_the_ends_and_the_starts_of_keys(monkeypatch):
     monkeypatch.setattr(health, "get_monotonic_time", clock := ManualClock())
-    monkeypatch.setattr(health, "HISTORY_SEGMENT_LENGTH", 1000)
-    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 2)
+    monkeypatch.setattr(health, "DEVICE_SEGMENT_LENGTH", 1000)
+    monkeypatch.setattr(health, "MIN_SEGMENT_COUNT", 2)
     tests = HealthTests(retention_s=900)
     for seed in range(20):
         assert not find_failures(generate_bytes(16_000, seed), tests=tests)
@@ -143,3 +145,20 @@ def test_history_that_is_full_of_live_key_stores_only_the_ends_and_the_starts_of
     clock.now += 901
     assert not find_failures(material := generate_bytes(16_000, 20), tests=tests)
     assert find_failures(material[5000:5032], tests=tests)
+
+
+@pytest.mark.parametrize("value_count", [3, 256], ids=["many equal ranks", "uniform"])
+def test_anchors_include_that_of_the_sample_at_every_offset(value_count):
+    data = np.random.default_rng(0).integers(value_count, size=2000, dtype=np.uint8)
+    ranks = [int.from_bytes(data[offset : offset + 2].tobytes(), sys.byteorder) for offset in range(len(data) - 7)]
+    expected_anchors = {min(range(start, start + 9), key=ranks.__getitem__) for start in range(len(data) - 15)}
+    assert expected_anchors <= set(health._find_anchors(data).tolist())
+
+
+def test_one_stored_sample_is_found_at_every_offset():
+    tests, stream = HealthTests(retention_s=900), generate_bytes(16 * 100)
+    assert not find_failures(stream, tests=tests)
+    for offset in range(1, 64 - 15):
+        material = bytearray(generate_bytes(64, offset))
+        material[offset : offset + 16] = stream[16 * offset :][:16]
+        assert find_failures(material, tests=tests)

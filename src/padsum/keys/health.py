@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.keys.bloom_filter import BloomFilter, Locations, Words
+from padsum.keys.sorted_runs import SortedRuns, search_sorted
 
 # The false alarm probability of one comparison is at most 2^-FALSE_ALARM_BITS.
 FALSE_ALARM_BITS = 64
@@ -25,12 +26,14 @@ MIN_BIAS_TEST_BYTES = 8 * (FALSE_ALARM_BITS + 7)
 SAMPLE_BYTES = 16
 # A shorter overlap of two deliveries is too likely by chance.
 MIN_OVERLAP_BYTES = 8
+# The offsets in a sample at which a word of 8 bytes starts.
+_WORD_OFFSETS = np.arange(SAMPLE_BYTES - 7)
 # The history holds the start of every key, and about this many further samples of each tested material.
 HISTORY_SAMPLE_COUNT = 8
-HISTORY_SEGMENT_LENGTH = 32_768
-# The full segments that the history keeps at least, without and with a device.
+# The history keeps at least MIN_SEGMENT_COUNT full segments. Their lengths, without and with a device.
 MIN_SEGMENT_COUNT = 8
-MIN_DEVICE_SEGMENT_COUNT = 128
+SEGMENT_LENGTH = 2**15
+DEVICE_SEGMENT_LENGTH = 2**19
 MAX_RECORDED_BATCH_COUNT = 64
 # A link whose key has failed is not used for this long, and is then tested again.
 QUARANTINE_S = 60.0
@@ -50,8 +53,8 @@ class HealthTests:
         self._multipliers = np.frombuffer(os.urandom(SAMPLE_BYTES), np.uint64) | np.uint64(1)
         self._has_device = retention_s > 0
         self._history = _FingerprintHistory(retention_s)
-        # Fingerprints from `record_keys`, which enter the history together before the next test.
-        self._recorded: list[Words] = []
+        # The samples from `record_keys`, which enter the history together before the next test.
+        self._recorded: list[tuple[Words, Words]] = []
 
     def find_failures(self, material: bytearray | memoryview, row_bytes: int, key_bytes: int) -> dict[int, str]:
         """Test each `row_bytes` of `material`, which are whole keys of `key_bytes`. Return the reasons by row index."""
@@ -71,22 +74,34 @@ class HealthTests:
         """Add the start of each key to the history, without a test."""
         if len(material):
             data = np.frombuffer(material, np.uint8)
-            self._recorded.append(self._compute_fingerprints(data, np.arange(0, len(data), key_bytes)))
+            self._recorded.append(self._compute_samples(data, np.arange(0, len(data), key_bytes)))
         if len(self._recorded) >= MAX_RECORDED_BATCH_COUNT:
             self._store_recorded_keys()
 
     def _store_recorded_keys(self) -> None:
         if self._recorded:
-            self._history.add_fingerprints(np.concatenate(self._recorded))
+            self._history.add_fingerprints(*map(np.concatenate, zip(*self._recorded, strict=True)))
             self._recorded.clear()
+
+    def _compute_samples(self, data: Bytes, offsets: Indexes) -> tuple[Words, Words]:
+        fingerprints = self._compute_fingerprints(data, offsets)
+        return fingerprints, self._compute_filter_keys(data, offsets, fingerprints)
 
     def _compute_fingerprints(self, data: Bytes, offsets: Indexes) -> Words:
         words = _view_words(data)
-        return self._combine_words(words[offsets], words[offsets + 8])
-
-    def _combine_words(self, first_words: Words, second_words: Words) -> Words:
-        fingerprints: Words = first_words * self._multipliers[0] + second_words * self._multipliers[1]
+        fingerprints: Words = words[offsets] * self._multipliers[0] + words[offsets + 8] * self._multipliers[1]
         return fingerprints
+
+    def _compute_filter_keys(self, data: Bytes, offsets: Indexes, fingerprints: Words) -> Words:
+        """With a device, the filter knows a sample by its *anchor*: the one of its words with the lowest rank."""
+        if not self._has_device:
+            return fingerprints
+        ranks = _view_ranks(data)[offsets[:, None] + _WORD_OFFSETS]
+        return self._hash_words(_view_words(data)[offsets + ranks.argmin(axis=1)])
+
+    def _hash_words(self, words: Words) -> Words:
+        hashes: Words = words * self._multipliers[0]
+        return hashes
 
     def _find_repeated_rows(
         self, data: Bytes, row_bytes: int, key_bytes: int, pair_offsets: Indexes, window_offsets: Indexes
@@ -112,31 +127,51 @@ class HealthTests:
         is_stored |= offsets % stride_bytes == 0
         self._store_recorded_keys()
         replayed_offsets = self._find_replayed_offsets(data) if self._has_device else []
-        is_repeated[is_stored] |= self._history.add_fingerprints(fingerprints[is_stored])
+        stored = fingerprints[is_stored]
+        filter_keys = self._compute_filter_keys(data, offsets[is_stored], stored)
+        is_repeated[is_stored] |= self._history.add_fingerprints(stored, filter_keys)
         if self._has_device:
             self._store_end(data)
         return [offset // row_bytes for offset in offsets[is_repeated].tolist() + replayed_offsets]
 
     def _find_replayed_offsets(self, data: Bytes) -> list[int]:
-        """A restored device may cut its key anew, so an earlier sample can be at any offset."""
-        words = _view_words(data).copy()
-        fingerprints = self._combine_words(words[:-8], words[8:])
-        short_fingerprints = self._compute_short_fingerprints(data[: SAMPLE_BYTES - 1])
-        return [
-            offset
-            for each in (fingerprints, short_fingerprints)
-            for offset in self._history.match_fingerprints(each).nonzero()[0].tolist()
-        ]
+        """A restored device may cut its key anew, so an earlier sample can be at any offset.
+
+        Overlapping samples share their anchor, so the filter is asked about only a fifth of the offsets.
+        """
+        anchors = _find_anchors(data)
+        anchors = anchors[self._history.match_filter(self._hash_words(_view_words(data)[anchors]))]
+        offsets = (anchors[:, None] - _WORD_OFFSETS).ravel().clip(0, len(data) - SAMPLE_BYTES)
+        short_fingerprints = self._hash_words(_view_words(data[: SAMPLE_BYTES - 1]))
+        short_offsets = self._history.match_filter(short_fingerprints).nonzero()[0]
+        fingerprints = np.concatenate([self._compute_fingerprints(data, offsets), short_fingerprints[short_offsets]])
+        return list(np.concatenate([offsets, short_offsets])[self._history.search_segments(fingerprints)].tolist())
 
     def _store_end(self, data: Bytes) -> None:
         """A replay runs up to the end of the last delivery, so a short one holds little else."""
-        end = self._compute_fingerprints(data, np.array([len(data) - SAMPLE_BYTES]))
-        self._history.add_fingerprints(np.append(end, self._compute_short_fingerprints(data[-MIN_OVERLAP_BYTES:])))
+        short_fingerprint = self._hash_words(_view_words(data[-MIN_OVERLAP_BYTES:]))
+        self._recorded += [self._compute_samples(data, np.array([len(data) - SAMPLE_BYTES])), (short_fingerprint,) * 2]
 
-    def _compute_short_fingerprints(self, data: Bytes) -> Words:
-        """Return one fingerprint for each MIN_OVERLAP_BYTES of `data`, at every offset."""
-        fingerprints: Words = _view_words(data) * self._multipliers[0]
-        return fingerprints
+
+def _view_ranks(data: Bytes) -> NDArray[np.uint16]:
+    """Return the rank of the word at every offset, which is its first two bytes."""
+    return np.ndarray(len(data) - 7, np.uint16, data.data, strides=(1,))
+
+
+def _find_anchors(data: Bytes) -> Indexes:
+    """Return the offsets of the words that have the lowest rank in some SAMPLE_BYTES of `data`."""
+    ranks = _view_ranks(data).copy()
+    padding = np.zeros(len(_WORD_OFFSETS) - 1, np.uint16)
+    minima = np.concatenate([padding, _reduce_windows(np.minimum, ranks), padding])
+    anchors: Indexes = (_reduce_windows(np.maximum, minima) == ranks).nonzero()[0]
+    return anchors
+
+
+def _reduce_windows(operation: np.ufunc, values: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    """Reduce each 9 consecutive values, one per word of a sample, as three groups of three."""
+    for step in (1, 3):
+        values = operation(operation(values[: -2 * step], values[step:-step]), values[2 * step :])
+    return values
 
 
 def _view_words(data: Bytes) -> Words:
@@ -145,56 +180,62 @@ def _view_words(data: Bytes) -> Words:
 
 
 class _FingerprintHistory:
-    """Segments of fingerprints. They stay in memory, since they derive from pads."""
+    """Segments of fingerprints. They stay in memory, since they derive from pads.
+
+    Each fingerprint has a key, under which the Bloom filters know it. Equal samples must have equal keys.
+    """
 
     def __init__(self, retention_s: float) -> None:
         self._retention_s = retention_s
-        self._min_segment_count = MIN_DEVICE_SEGMENT_COUNT if retention_s else MIN_SEGMENT_COUNT
+        self._segment_length = DEVICE_SEGMENT_LENGTH if retention_s else SEGMENT_LENGTH
         # Sorted, and with the time of each one's last fingerprint.
         self._full_segments: deque[tuple[Words, float]] = deque()
-        # The next segment, unsorted.
-        self._recent_bytes = bytearray()
+        self._last_segment = SortedRuns()
         # The last filter covers that and the latest `_filtered_count` full segments, and the other the rest.
-        self._filters = deque([BloomFilter(self._min_segment_count * HISTORY_SEGMENT_LENGTH)], maxlen=2)
+        self._filters = deque([BloomFilter(MIN_SEGMENT_COUNT * self._segment_length)], maxlen=2)
         self._filtered_count = 0
 
     @property
     def is_full(self) -> bool:
         """Whether further segments would add to the memory, because none of the latest ones may be dropped yet."""
-        segments, count = self._full_segments, self._min_segment_count
+        segments, count = self._full_segments, MIN_SEGMENT_COUNT
         return len(segments) >= count and segments[-count][1] > get_monotonic_time() - self._retention_s
 
-    def match_fingerprints(self, fingerprints: Words) -> Mask:
-        """Return which fingerprints are present."""
-        return self._search_segments(fingerprints, self._filters[-1].locate_bits(fingerprints))
+    def match_filter(self, filter_keys: Words) -> Mask:
+        """Return True for the key of every present fingerprint, and for few others."""
+        return self._match_locations(self._filters[-1].locate_bits(filter_keys))
 
-    def add_fingerprints(self, fingerprints: Words) -> Mask:
+    def search_segments(self, fingerprints: Words) -> Mask:
+        """Return which fingerprints are present."""
+        is_found = np.zeros(len(fingerprints), np.bool_)
+        if len(fingerprints):
+            for stored in (*self._last_segment.list_runs(), *(segment for segment, _ in self._full_segments)):
+                is_found |= search_sorted(stored, fingerprints)
+        return is_found
+
+    def add_fingerprints(self, fingerprints: Words, filter_keys: Words) -> Mask:
         """Return which fingerprints were present. Those are kept for as long as new ones."""
-        locations = self._filters[-1].locate_bits(fingerprints)
-        is_present = self._search_segments(fingerprints, locations)
+        locations = self._filters[-1].locate_bits(filter_keys)
+        is_present = self._match_locations(locations)
+        if len(indexes := is_present.nonzero()[0]):
+            is_present[indexes] = self.search_segments(fingerprints[indexes])
         self._filters[-1].set_bits(locations)
-        self._recent_bytes += fingerprints.tobytes()
-        if len(self._recent_bytes) >= HISTORY_SEGMENT_LENGTH * fingerprints.itemsize:
+        self._last_segment.add_fingerprints(fingerprints)
+        if self._last_segment.count >= self._segment_length:
             self._close_segment()
         return is_present
 
-    def _search_segments(self, fingerprints: Words, locations: Locations) -> Mask:
-        is_present = self._filters[0].match_bits(locations)
+    def _match_locations(self, locations: Locations) -> Mask:
+        is_match = self._filters[0].match_bits(locations)
         if len(self._filters) > 1:
-            is_present |= self._filters[1].match_bits(locations)
-        if len(candidates := fingerprints[is_present]):
-            recent = np.frombuffer(self._recent_bytes, np.uint64)
-            is_found = np.isin(candidates, recent[np.isin(recent, candidates, kind="sort")], kind="sort")
-            for segment, _ in self._full_segments:
-                is_found |= segment.take(segment.searchsorted(candidates), mode="clip") == candidates
-            is_present[is_present.nonzero()] = is_found
-        return is_present
+            is_match |= self._filters[1].match_bits(locations)
+        return is_match
 
     def _close_segment(self) -> None:
         segments, now = self._full_segments, get_monotonic_time()
-        segments.append((np.sort(np.frombuffer(self._recent_bytes, np.uint64)), now))
-        self._recent_bytes = bytearray()
-        while len(segments) > self._min_segment_count and segments[0][1] <= now - self._retention_s:
+        segments.append((np.sort(np.concatenate(self._last_segment.list_runs())), now))
+        self._last_segment = SortedRuns()
+        while len(segments) > MIN_SEGMENT_COUNT and segments[0][1] <= now - self._retention_s:
             segments.popleft()
         self._filtered_count += 1
         if self._filtered_count >= len(segments):

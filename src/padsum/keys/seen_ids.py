@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
 from padsum.keys.bloom_filter import BloomFilter
+from padsum.keys.sorted_runs import search_sorted
 from padsum.keys.wire import split_key_ids
 from padsum.storage import (
     append_durably,
@@ -111,8 +112,8 @@ class SeenKeyIds:
         bloom_filter.set_bits(locations)
         if len(candidates := fingerprints[is_seen]):
             is_found = np.zeros(len(candidates), np.bool_)
-            for stored in (segment.fingerprints for segment in self._segments):
-                is_found |= stored.take(stored.searchsorted(candidates), mode="clip") == candidates
+            for segment in self._segments:
+                is_found |= search_sorted(segment.fingerprints, candidates)
             is_seen[is_seen.nonzero()] = is_found
         self._append_fingerprints(fingerprints[~is_seen])
         if len(fingerprints) == len(inverse) and not is_seen.any():

@@ -17,6 +17,11 @@ def get_packed_size(value_count: int, bit_width: int) -> int:
     return value_count * (bit_width // 8) + bit_width % 8 * -(-value_count // 8)
 
 
+def _shift_left(values: NDArray[np.uint8], bit_count: int) -> NDArray[np.uint8]:
+    """NumPy multiplies bytes seven times faster than it shifts them to the left."""
+    return values * np.uint8(1 << bit_count)
+
+
 def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
     """`values` is a vector. Bits beyond `bit_width` must be zero."""
     byte_count, bit_count = divmod(bit_width, 8)
@@ -27,7 +32,7 @@ def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
         rows = np.zeros_like(fields[:bit_count])
         for index, field in enumerate(fields):
             row, shift = divmod(index * bit_count, 8)
-            rows[row] |= field << shift
+            rows[row] |= _shift_left(field, shift)
             if shift + bit_count > 8:
                 rows[row + 1] = field >> 8 - shift
         parts.append(rows.tobytes())
@@ -47,7 +52,7 @@ def unpack_values(data: bytes | bytearray | memoryview, value_count: int, bit_wi
             row, shift = divmod(index * bit_count, 8)
             np.right_shift(rows[row], shift, field)
             if shift + bit_count > 8:
-                field |= rows[row + 1] << 8 - shift
+                field |= _shift_left(rows[row + 1], 8 - shift)
         fields &= (1 << bit_count) - 1
         if fields.reshape(-1)[value_count:].any():
             raise FieldError(f"the padding after value_count={value_count} is not zero")
