@@ -47,3 +47,17 @@ received.
 With devices, the Bloom filter cost two cache misses per key byte. A fingerprint's bits now lie in one word, four instead of two, and the
 fingerprints of all offsets come from two slices instead of two gathers. Together, on blocks of 12.8 KB after 12.8 MB of history, in three alternating runs on a busy
 32-core machine: 211, 204 and 178 ns per byte before; 119, 118 and 111 after. The filter only spares a search, so the results of the tests are the same.
+
+That measured a young history. A full one, which 40 hospitals at the reference rate have after three minutes, took 218 to 262 ns per byte: the filter's
+false matches were searched in 128 segments. Two changes, measured together in alternating runs:
+
+- The history has 8 segments of 2^19 instead of 128 of 2^15, and the open one is a few sorted runs. It can hold one segment more, 4 MiB.
+- The filter knows a sample by its *anchor*, the one of its nine 8-byte words whose first two bytes are lowest. That depends on the sample's content alone, so
+  a replay has the same anchor, and only the fifth of the offsets that are some sample's anchor need a look-up. The same replays are found.
+
+| History | Before, ns per byte | After |
+|---|---|---|
+| 13 MB, every 16 bytes stored | 112; 113 | 97; 86 |
+| 70 MB, full | 218; 252 | 55; 60 |
+
+Rejected on paper: storing minimizers instead of aligned samples, which doubles the history and changes which short replays are found.

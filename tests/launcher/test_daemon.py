@@ -15,7 +15,7 @@ DAEMON_SCRIPT = """
 import asyncio, logging
 from padsum.launcher.daemon import run_daemon
 async def serve():
-    loop_module = type(asyncio.get_running_loop()).__module__
+    loop_module = type(asyncio.get_running_loop()).__base__.__module__
     try:
         for _ in range(3):
             logging.getLogger("test").warning("two\\nlines", extra={"loop": loop_module})

@@ -1,0 +1,65 @@
+# Wakeups, key calls and the leader's thread
+
+**Problem.** The targets were 33 ms of CPU per update on `reference`, 80 ms on `field_network`, and 1,600,000 updates/h on `jobs_unlimited_key`.
+On an idle 32-core AMD EPYC virtual machine, `1779c881` had 73 ms, 211 ms (on 8 cores) and 1,117,620. [Two](cpu-per-update.md) [attempts](round-cpu.md) had tuned
+functions, so this one counted events and tried to remove whole classes of them. **Both CPU targets are missed by far.**
+
+Figures without a remark are from that model under a load of 45 to 110, in ms per update. The profiles come from a `SIGPROF` handler in C that walks the
+interrupted thread's Python frames, so they count CPU time in all threads and no waiting. It adds about 7%. Rows of two profiles are good to about 10%.
+
+## Counts
+
+`cpu_s` starts after the start-up, so imports and key agreements are not in it, except those of restarted hospitals (0.5% of `field_network`).
+A hospital on `reference` makes about one update per second. In that second, from `strace`:
+
+| Event | Count | Of which |
+|---|---|---|
+| System calls | 640 | 164 futex, 114 epoll, 104 getpid (asyncio's check for a fork), 55 stat, 43 for TCP's byte counters, 6 fsync |
+| Timer wakeups | about 22 | 8.5 heartbeats, 4 route ticks, 2.5 stock reports, and the main loop once more after each earlier deadline |
+| Thread handoffs | 5 | Two for the record of sent data, the version file, training, the bundle's check |
+
+A wakeup costs 0.1 to 0.3 ms whatever it does, because its code is cold: a heartbeat took 190 µs, of which the system call had 30. The same holds inside a round.
+`perf` finds no symbol above 4% but the interpreter's loop, and NumPy's dispatch costs as much as its kernels. So the cost follows the number of calls.
+On `field_network` a hospital makes about 50 key requests per update, and polls each of 39 links 5 to 15 times per second.
+
+## Changes
+
+| Change | Before | After | Of |
+|---|---|---|---|
+| Persistent connections with aiohttp's parser, without its `ClientSession` | 23.1 | 9.0 | A hospital's requests, `field_network` |
+| A Bloom filter for the history of the health tests, also without devices | 13.7; 2.2 | 8.5; 1.5 | Health tests on `field_network`; on `reference` |
+| Links that are not filling are polled every 0.4 s; buffers know their oldest key | 8.8 | 4.9 | The polls, `field_network` |
+| Stock reports every 0.8 s instead of 0.4 s | 68.4 | 66.0 | All roles on `reference`, side by side, at the same rate |
+| The main loop's timer moves without a wakeup; paths of the consent files are joined once | 1.3 | 0.4 | That loop |
+| Heartbeats from a timer's callback | 1.6 | 1.3 | Heartbeats |
+| Threads without `concurrent.futures`; the record of sent data without file objects | 3.5 | 1.8 | A hospital's worker threads |
+| One TLS record per small frame, and no queue for it | 0.42 | 0.35 | A hospital's control messages; within the error |
+| [Anchors and larger segments](key-health-tests.md) | 235 | 58 | ns per key byte of a real device. No scenario has one |
+| A Bloom filter for the record of key IDs; one authorization per session and roster | | | Not timed alone. The filter matters once the record has many segments, which takes longer than a scenario |
+
+**A leader whose thread is busy relays no hospital.** Below 100 hospitals it took a third of them, which is right where links are the limit. With eight unpaced jobs its thread
+is the limit, and half of the cores were idle. It now measures that thread. A rule by uploads per second would need no clock, but would give up a link that limits the rate.
+
+## Roofline
+
+| `reference` | ms |
+|---|---|
+| A hospital's arithmetic, with warm code: training 1, noise 2, pads and tags 2.6, masking 2.4, health tests 1, response 0.3, aggregate and model 2.5 | 12 |
+| The servers' arithmetic, and the kernel's generator | 2.5 |
+| TLS handshakes of five dropouts per round, at both ends, in OpenSSL 3.0 | 4.5 |
+| System calls, TLS records and fsyncs | 9 |
+| etcd | 2 |
+| Sum | 30 |
+
+A target of 33 thus leaves 3 ms for all interpreted code, which takes 30. Only compiled state machines and kernels would come near it.
+On `field_network`, the standard's 16 KB per request need 27 requests per update, at about 1.2 ms for both ends, and JSON for 3,400 keys.
+
+## Tried or considered, and not kept
+
+- **Huge pages** for the heaps, against TLB misses under nested paging: 88.7 against 88.6 ms side by side.
+- **Drawing from a slow pool only once it holds a whole request**, up to 6 s: 6% fewer requests and 192 against 199 ms, in one pair of runs. It delays the key of the links that limit the rate.
+- **Fast heartbeats only during rounds** would save about 2.4 ms. The leader's silence rule would need a second mode, and a hospital that hangs between rounds would be listed.
+- **Timers on one grid across processes** would batch the leader's wakeups, but only where all nodes share a clock, as in a benchmark.
+- **inotify for the consent files** misses changes on network storage, so the checks before each masked write stay.
+- **Optimistic decoding**, which verifies responses only after a wrong sum, would save the leader 5%, but no longer name a faulty holder whose response is not used.
+- **Cheaper fingerprints of key IDs** would save 2.5 ms on `field_network`, for a third format of their record.
