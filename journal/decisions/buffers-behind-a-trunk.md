@@ -13,7 +13,8 @@ The first guess was that the first round is simply too large. That was one cause
 | The first proposals had 924 of 1,560 directions without a rate, and pads of up to 64 KB | 0.3 MB, and the regional jobs' first round came after 25 to 40 s | The same |
 | A new leader's first round had the wider field | The interval after the failover | [The leader inherits the width](narrow-field.md) |
 
-The first round opened after 72 s before, after 69 s with the fewer spares alone, and after about 60 s with all changes. The machine's load was 60 to 130 in all runs.
+The first round opened after 72 s before, after 69 s with the fewer spares alone, and after about 60 s with all changes. The whole scenario then had 8 of 8 rounds on time, and 17,618 updates/h.
+The machine's load was 60 to 130 in all runs.
 
 **Tiny pads.** A pad of 72 B takes 568 B of a device's key, which the health tests need. The shares counted 72 B, so a job with four such rounds per second
 seemed to be within its share, always had the earliest deadline, and left a job with 15% of the supply no round in 130 s. The planner now takes 568 B for the least pad on buffered links.

@@ -44,3 +44,24 @@ It depends only on the time, so a new leader keeps what its predecessor has accu
 
 I had expected the steady growth to shorten the unpaced jobs' gaps. It lengthened them. The first round has no head start and takes all key, while the other reservations grow on paper; the unpaced jobs then repay that debt.
 Borrowing fixes this. It delays the end of the first large round from 74% to 80% of its interval.
+
+The default is a twentieth of the rate. With a tenth, the first large round of a real `consortium` opened 80 s into its interval, 13 s later than the key allowed, and that round can never be repeated.
+A twentieth ends it at 75% in the simulation, and leaves gaps of 26 and 48 s at weights 2 and 1.
+
+## Other mixes
+
+Forty random mixes on 16 hospitals had one to five paced jobs with 30 to 65% of the mean rate, one or two unpaced jobs, sigma 0 to 0.6, and plain, split, short-lived or shared pools.
+Before, 21 mixes missed an interval, 7 of them below sigma 0.6. Now 8 do, all at sigma 0.6, and none more than two. With 128 jobs, all decisions take half as much CPU again, since every paced job now reserves.
+
+## Real clusters
+
+`consortium` on 32 cores that other work kept busy, one run each, without a violation:
+
+| | Load | Weighted updates/h | On time; worst job | The large round opened after, s | Longest unpaced gaps, s |
+|---|---|---|---|---|---|
+| Before, for 372 s | 45 | 182,400 | 94.6%; 67% | 57, 76, 70 | 59, 59 |
+| With these rules and a tenth | 100 to 130 | 162,400 | 99.3%; 87.5% | 80, 32, 33, 26 | 21, 43 |
+
+No large round was lost. The misses of the second run came from overload: 29 paced rounds had their key and opened within a second, and the key servers timed out. Their openings are now spread.
+
+**Tried and dropped.** Under overload, paced rounds opened without members that a large round kept busy or silent. Awaiting those for a quarter of the interval also made every round await a site with a slow line.
