@@ -94,6 +94,8 @@ def test_sites_adopt_a_replacement_and_keep_their_ledgers_the_log_and_the_backup
     check_former_authority_is_refused(cluster, load_authority(thief), tmp_path)
     run_padsum("status", thief, expected_exit_code=1)
     run_padsum("backup", office, tmp_path / "backup")
+    run_padsum("export-record", site.bundle_directory, "-o", tmp_path / "record.zip")
+    run_padsum("verify", tmp_path / "backup", tmp_path / "record.zip", *arguments[1:])
     run_padsum("member", "add", office, "--new-site")
     assert (office / "hospital-14").is_dir()
     run_padsum("verify", cluster.directory)

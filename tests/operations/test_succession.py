@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from padsum.cli.main import create_app
-from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
+from padsum.config.federation import CoordinatorSpec, Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster
 from padsum.config.trust import install_trust, prepare_etcd_credentials
 from padsum.errors import ConfigError
-from padsum.operations import membership, renewal
+from padsum.operations import membership, renewal, resizing
 from padsum.operations.adoption import compute_record_fingerprint
 from padsum.operations.authority import load_authority
 from padsum.operations.authority_keys import PASSPHRASE_VARIABLE
@@ -261,7 +261,7 @@ async def test_next_start_completes_an_interrupted_installation(office):
 
 def test_passphrase_protects_every_key_and_outlasts_a_rotation(office, tmp_path, monkeypatch):
     secret, wrong = tmp_path / "secret", tmp_path / "wrong"
-    secret.write_bytes("\ufeffcafe\u0301 au lait, no sugar\r\n".encode())
+    secret.write_bytes("\ufeffcafe\u0301 au\u00a0lait, no sugar \r\n \r\n".encode())
     wrong.write_text("café au lait, no sugar!")
     signing_key = load_authority(office).signer.get_private_key().hex().encode()
     run_command("authority", "passphrase", office, "--new-file", secret)
@@ -332,6 +332,26 @@ def test_lost_directory_is_replaced_from_the_sites_certificates(office, tmp_path
     open_session(replaced.credentials, first.credentials)
     with pytest.raises(ssl.SSLError, match="revoked"):
         open_session(load_site(office, old_hospital.name).credentials, first.credentials)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_rotation_and_replacement_follow_the_number_of_coordinators(office, tmp_path, count):
+    resizing.request_five_coordinators(load_authority(office), [CoordinatorSpec()] * 2)
+    if count == 3:
+        resizing.request_three_coordinators(load_authority(office))
+        resizing.retire_coordinators(load_authority(office))
+    expected_names = {f"coordinator-{key}" for key in range(count)}
+    assert {name for name in rotate(office).roster.read_renewals() if "coordinator" in name} == expected_names
+    addresses = [spec.address for spec in load_authority(office).federation.coordinators]
+    shutil.rmtree(office / "authority")
+    (federation_path := tmp_path / "federation.toml").write_text("hospital_count = 12")
+
+    # After a rotation, the roster has every certificate.
+    assert "A thief may have" in run_command("authority", "replace", office, "--federation", federation_path)
+
+    authority = load_authority(office)
+    assert {name for name in authority.read_roster().roster.read_renewals() if "coordinator" in name} == expected_names
+    assert [spec.address for spec in authority.federation.coordinators] == addresses
 
 
 def test_replacement_needs_each_administrators_fingerprint(office):

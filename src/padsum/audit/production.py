@@ -23,7 +23,10 @@ _BACKUP_ID = 0
 
 @dataclass(frozen=True)
 class Backup:
-    """The entries up to `last_index` are committed. Rounds below `first_round_id` precede the audited period."""
+    """The entries up to `last_index` are committed. Rounds below `first_round_id` precede the audited period.
+
+    `replica_count` is that of the first entry. The log records each change.
+    """
 
     directory: Path
     last_index: int
@@ -61,7 +64,7 @@ class _BackupChecker(SavedRoundChecker):
         return self._replica_count
 
     def _report_missing_replicas(self) -> None:
-        self._findings.add_limit("P3", f"a majority is {self._majority} of {self._replica_count} replicas")
+        """An audit reads no replica's files."""
 
 
 def verify_production(backup: Backup, logs: list[NodeLog], findings: Findings) -> Verification:

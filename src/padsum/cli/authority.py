@@ -96,6 +96,7 @@ def replace_authority(
     held_rosters = [operator.signed_roster, *fetch_rosters(directory)]
     local = lost_authority.read_local_roster(operator, roster_path)
     previous = lost_authority.choose_roster(local, held_rosters, keeps_changes)
+    is_own_roster = previous is local and local is not operator.signed_roster
     federation = lost_authority.restore_federation(operator, previous.roster, federation_path)
     if has_passphrase is None:
         has_passphrase = authority_keys.has_passphrase(authority_directory)
@@ -112,6 +113,8 @@ def replace_authority(
     fingerprint = compute_record_fingerprint(roster.authorities[-1])
     print(f"Replaced the authority in roster version {roster.version}, after version {previous.roster.version}.")
     print(f"The authority's fingerprint is {fingerprint}.")
+    if not is_own_roster:
+        print(f"A thief may have signed version {previous.roster.version}. First check `padsum certificate list`.")
     print(
         f"Send {authority_directory / nodes.ROSTER_FILE_NAME} to every site, and the fingerprint by a second channel."
     )

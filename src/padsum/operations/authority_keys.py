@@ -130,7 +130,8 @@ def write_authority_keys(transaction: Transaction, directory: Path, keys: Author
 
 
 def _create_box(passphrase: str, salt: bytes) -> SecretBox:
-    password = unicodedata.normalize("NFC", passphrase).encode()
+    # Editors and keyboards differ in what they write for the same visible text.
+    password = unicodedata.normalize("NFKC", passphrase).encode()
     return SecretBox(argon2id.kdf(SecretBox.KEY_SIZE, password, salt, PASS_COUNT, MEMORY_BYTES))
 
 
@@ -141,9 +142,9 @@ def read_passphrase(prompt: str, path: Path | None = None) -> str:
             raise MissingPassphraseError(
                 f"the authority's passphrase is needed: use a terminal, or set {PASSPHRASE_VARIABLE} to a file with it"
             )
-        return getpass.getpass(prompt)
+        return getpass.getpass(prompt).strip()
     try:
-        passphrase = path.read_text("utf-8-sig").strip("\n")
+        passphrase = path.read_text("utf-8-sig").strip()
     except OSError as error:
         raise convert_read_error(path, error) from None
     except UnicodeDecodeError:

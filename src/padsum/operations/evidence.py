@@ -56,8 +56,7 @@ def verify_evidence(
             _verify_export(export, backup, summary.rosters)
         _check_fingerprint(backup, summary.rosters[-1], exports, expected_fingerprint, findings)
         _describe_evidence(backup, summary, exports, min_wall_time, findings)
-        # A removed coordinator still counts, and no federation has fewer than three.
-        replica_count = max(min(len(roster.coordinators) for roster in summary.rosters) | 1, 3)
+        replica_count = len(summary.rosters[0].coordinators)
         audited = Backup(backup.directory, backup.state.index, summary.first_round_id, replica_count)
         return verify_production(audited, _merge_exports(exports, findings), findings)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from padsum.config.address import parse_address
+from padsum.config.endpoints import get_key_shards
 from padsum.config.federation import Federation, load_federation
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
@@ -44,20 +45,20 @@ def choose_roster(
 
 
 def restore_federation(operator: OperatorConfig, roster: Roster, path: Path | None) -> Federation:
-    """Return the authority's own file, or else that of `padsum init` with the servers' current addresses."""
-    if path is None:
-        path = operator.bundle_directory.parent / AUTHORITY_DIRECTORY_NAME / FEDERATION_FILE_NAME
-        if not path_exists(path):
-            raise ConfigError(f"{path} does not exist: pass the file of `padsum init` as --federation")
-        return load_federation(path)
-    if (federation := load_federation(path)).name != roster.federation_name:
+    """Return the file at `path`, by default the authority's own, with the servers and addresses of `roster`."""
+    own_path = operator.bundle_directory.parent / AUTHORITY_DIRECTORY_NAME / FEDERATION_FILE_NAME
+    if path is None and not path_exists(own_path):
+        raise ConfigError(f"{own_path} does not exist: pass the file of `padsum init` as --federation")
+    if (federation := load_federation(path := path or own_path)).name != roster.federation_name:
         raise ConfigError(f"{path} has name={federation.name!r}; expected {roster.federation_name!r}")
-    addresses = {("key-server", shard.key_server_id): shard.address for shard in operator.key_shards}
-    fields = {"coordinator": "coordinators", "aggregator": "aggregators", "key-server": "key_servers"}
-    for role in fields:
+    addresses = {
+        ("key-server", shard.key_server_id): shard.address for shard in get_key_shards(operator.key_shards, roster)
+    }
+    for role in ("coordinator", "aggregator"):
         addresses |= {(role, item.node_id): parse_address(item.address) for item in roster.list_endpoints(role)}
+    fields = {"coordinator": "coordinators", "aggregator": "aggregators", "key-server": "key_servers"}
     with PortAllocator() as port_allocator:
-        federation = match_server_counts(resolve_federation(federation, port_allocator), roster)
+        federation = match_server_counts(resolve_federation(federation, port_allocator, roster.aggregator_ids), roster)
         for (role, node_id), address in sorted(addresses.items()):
             specs = list(getattr(federation, fields[role]))
             if node_id >= len(specs):
