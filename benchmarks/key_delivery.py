@@ -21,10 +21,11 @@ import uvloop
 from padsum.config.federation import Federation
 from padsum.config.keys import KeySupply
 from padsum.config.nodes import load_hospital_config, load_key_server_config
+from padsum.heap import configure_allocator
 from padsum.key_server.daemon import run_key_server
 from padsum.keys import endpoint, socket_endpoint
 from padsum.keys.client import KeyClient
-from padsum.launcher.daemon import configure_allocator, raise_open_file_limit
+from padsum.launcher.daemon import raise_open_file_limit
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 

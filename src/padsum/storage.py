@@ -116,12 +116,12 @@ def create_directory(directory: Path, mode: int = 0o700, parent_mode: int = 0o70
             raise
 
 
-def write_durably(path: Path, data: bytes) -> None:
+def write_durably(path: Path, *parts: bytes | memoryview) -> None:
     """Replace `path` atomically with an owner-only file. After a crash it holds the old or the new content."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=TEMPORARY_PREFIX, suffix=TEMPORARY_SUFFIX)
     try:
         with open(descriptor, "wb") as file:
-            file.write(data)
+            file.writelines(parts)
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_name, path)

@@ -219,12 +219,18 @@ def test_acceptance_of_one_job_keeps_the_half_received_blob_of_another(relay):
     assert not receiver.is_receiving
 
 
-def test_unused_blob_leaves_the_aggregator_and_is_sent_again_on_demand(relay):
+@pytest.mark.parametrize("is_released", [False, True])
+def test_unused_blob_leaves_the_aggregator_and_is_sent_again_on_demand(relay, is_released):
     frames, dispatcher = relay.start_session(0), relay.dispatcher
+    (history := dispatcher._leader.jobs["0"].history).get_catch_up(b"")
     dispatcher.send_message([0], SNAPSHOT, "0")
-    for _ in range(round(CACHE_TIMEOUT_S / dispatcher.traffic_interval_s) + 1):
+    dispatcher.handle_tick(30.0, 0.0)
+    assert (drop := msgspec.msgpack.encode(messages.DropBlob(SNAPSHOT.digest, "0"))) not in relay.link_frames
+    if is_released:
+        history.release_snapshot()
+    for _ in range(1 if is_released else round(CACHE_TIMEOUT_S / dispatcher.traffic_interval_s)):
         dispatcher.handle_tick(30.0, 0.0)
-    assert msgspec.msgpack.encode(messages.DropBlob(SNAPSHOT.digest, "0")) in relay.link_frames
+    assert drop in relay.link_frames
     frames.clear()
     dispatcher.send_message([0], SNAPSHOT, "0")
     assert receive_frames(BlobInbox(lambda _: False), frames).model == MODEL

@@ -22,7 +22,7 @@ from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_
     [
         ({"clip_norm": 0}, "job.clip_norm=0"),
         ({"learning_rate": float("nan")}, "job.learning_rate=nan"),
-        ({"parameter_count": 32_000_001}, "job.parameter_count=32000001 is not between 1 and 32000000"),
+        ({"parameter_count": 100_000_001}, "job.parameter_count=100000001 is not between 1 and 100000000"),
         ({"rounds": 0}, "job.rounds=0"),
         ({"evaluation_interval": 1}, "job.evaluation_interval=1"),
         ({"labels": ("Mass", "mass")}, "repeated"),

@@ -79,3 +79,10 @@ def test_any_changed_byte_or_length_is_refused():
 def test_malformed_data_is_refused(data, message):
     with pytest.raises(ProtocolError, match=message):
         decode_aggregate(data)
+
+
+@pytest.mark.parametrize(("magnitude", "item_bytes"), [(127, 1), (128, 2), (32767, 2), (32768, 4)])
+def test_verified_values_take_the_narrowest_type(magnitude, item_bytes):
+    data = build_aggregate(total := np.array([magnitude, -magnitude, 0]), 1, [0], magnitude)
+    assert (values := verify_aggregate(data, 1, [0])).itemsize == item_bytes and np.array_equal(values, total)
+    assert decode_aggregate(data).itemsize == 4

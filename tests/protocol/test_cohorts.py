@@ -7,7 +7,7 @@ from padsum.events import MessageRefused
 from padsum.protocol import log
 from padsum.protocol.aggregate import MAX_VALUE_COUNT
 from padsum.protocol.hospital import round_table
-from padsum.protocol.messages import HolderProbe, JobOffer, ModelSnapshot, Publish, Subscribe, Unsubscribe
+from padsum.protocol.messages import HolderProbe, JobOffer, ModelSnapshot, Publish, Status, Subscribe, Unsubscribe
 from padsum.protocol.round_messages import Acknowledge, Confirm, Decline, Open, Response, Upload
 from tests.protocol.jobs import JobScript
 
@@ -171,3 +171,14 @@ def test_holder_without_a_model_checks_the_plan_and_bounds_its_memory(monkeypatc
     monkeypatch.setattr(round_table, "MAX_JOB_COUNT", 60)
     reasons = [send_plan(script, OUTSIDER_ID, message, round_id=key, job_id=str(key)) for key in range(100, 161)]
     assert not reasons[0] and "MAX_JOB_COUNT" in reasons[-1]
+
+
+def test_leader_keeps_a_snapshot_only_until_its_last_recipient_has_loaded_it():
+    script = JobScript()
+    script.delay_messages(Status, [3])
+    script.start_job("a", status="paused")
+    script.run_for(2)
+    assert script.leader.jobs["a"].history.has_snapshot
+    script.delay_messages()
+    script.run_for(1)
+    assert not script.leader.jobs["a"].history.has_snapshot

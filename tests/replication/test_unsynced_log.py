@@ -33,13 +33,13 @@ async def test_start_ignores_entries_that_a_failed_fsync_has_left_in_the_page_ca
     synced_data = (await write_log(tmp_path, 3)).read_bytes()
     await write_log(tmp_path, 2)
 
-    async with ReplicaStore(tmp_path, RoundLogFormat(), disk=Disk(read_uncached=lambda _: synced_data)) as store:
+    async with ReplicaStore(tmp_path, RoundLogFormat(), disk=Disk(iterate_uncached=lambda _: [synced_data])) as store:
         assert store.head_state.index == 3
 
 
 async def test_scrubber_finds_damage_behind_the_page_cache(tmp_path):
     path, device_contents = await write_log(tmp_path, 3), {}
-    disk = Disk(read_uncached=lambda path: device_contents.get(path) or Path.read_bytes(path))
+    disk = Disk(iterate_uncached=lambda path: [device_contents.get(path) or Path.read_bytes(path)])
     async with ReplicaStore(tmp_path, RoundLogFormat(), disk=disk) as store:
         device_contents[path] = path.read_bytes()[:-1] + b"?"
 

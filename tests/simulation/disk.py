@@ -170,7 +170,8 @@ class DiskPath:
         return [text.removeprefix(f"{self.text}/") for text in self.disk.files if text.startswith(f"{self.text}/")]
 
 
-def write_durably(path, data):
+def write_durably(path, *parts):
+    data = b"".join(parts)
     path.disk.write(path, data, None)
     path.disk.written_contents.add(data)
 
@@ -193,7 +194,7 @@ REPLICA_DISK = ReplicaDisk(
     sync_directory=STORAGE_FUNCTIONS["sync_directory"],
     write_verifiable_files=lambda files: [write_durably(*item) for item in files.items()],
     sync_file=lambda path: None,
-    read_uncached=DiskPath.read_bytes,
+    iterate_uncached=lambda path: [path.read_bytes()],
     get_free_bytes=lambda path: path.disk.free_bytes,
     segment_entry_count=8,
     cached_record_count=6,

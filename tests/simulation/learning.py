@@ -42,6 +42,10 @@ class TinyModel:
     def is_statistic_round(self):
         return self.task is EVALUATION_TASK
 
+    @property
+    def size_bytes(self):
+        return len(self.serialize())
+
     def serialize(self):
         return msgspec.msgpack.encode(self.steps)
 

@@ -10,7 +10,9 @@ from cryptography import x509
 from padsum.aggregator.links import AggregatorEnd, open_aggregator_end
 from padsum.clock import get_monotonic_time
 from padsum.datapath.aggregator import Aggregator
+from padsum.datapath.messages import StartRound
 from padsum.errors import PadsumError
+from padsum.heap import prepare_heap
 from padsum.protocol.operators import compute_key_digest
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
 from padsum.transport.dialer import Dialer
@@ -84,6 +86,8 @@ class AggregatorService:
         try:
             while True:
                 for command in await link.receive():
+                    if isinstance(command, StartRound):
+                        prepare_heap(command.plan.task.length)
                     self.aggregator.handle_command(uplink, command)
         except ConnectionClosedError:
             raise

@@ -90,7 +90,7 @@ class ModelStore:
 
 def summarize_job(model: Model, number: int, name: str) -> JobSummary:
     cohort_ids = None if model.cohort_ids is None else tuple(sorted(model.cohort_ids))
-    return JobSummary(number, name, cohort_ids, model.is_finished, len(model.serialize()))
+    return JobSummary(number, name, cohort_ids, model.is_finished, model.size_bytes)
 
 
 def copy_logged_costs(model: GlobalModel, state: LogState) -> GlobalModel:

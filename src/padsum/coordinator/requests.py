@@ -14,8 +14,8 @@ from padsum.protocol.roster import SignedRoster
 from padsum.replication.messages import Report
 from padsum.transport.rpc import RemoteError
 
-# The initial model of 32 million parameters has up to 512 MB with its optimizer state.
-MAX_OPERATOR_FRAME_BYTES = 2**30
+# The initial model of 100 million parameters has up to 1.6 GB with its optimizer state.
+MAX_OPERATOR_FRAME_BYTES = 2**31
 MAX_ROUND_COUNT = 1000
 
 
@@ -116,7 +116,7 @@ class ReserveJobNumber(BaseRequest, frozen=True):
 class StartJob(BaseRequest, frozen=True):
     """Replies with a StartedJob. `model` is the serialized initial model, which contains the JobSpec."""
 
-    model: bytes
+    model: memoryview  # Of the received frame, which saves a copy.
     schedule: JobSchedule = JobSchedule()
     is_dry_run: bool = False
 

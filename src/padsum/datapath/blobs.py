@@ -59,6 +59,7 @@ def split_blob(digest: bytes, content: bytes | memoryview, part_bytes: int, job_
     view, frames = memoryview(content), []
     for offset in range(0, len(view), part_bytes):
         frame = encode_message(BlobPart(digest, len(view), offset, job_id, view[offset : offset + part_bytes]))
+        frame = memoryview(frame).tobytes()  # The encoder's result is half as large again as its length.
         # `data` is the last field. This view of it does not keep `content` alive.
         data = memoryview(frame)[-min(part_bytes, len(view) - offset) :]
         frames.append(BlobFrame(BlobPart(digest, len(view), offset, job_id, data), frame))
@@ -70,7 +71,7 @@ class BlobCache:
 
     def __init__(self, job_id: str, handle_eviction: Callable[[str, bytes], None]) -> None:
         self._job_id = job_id
-        self._idle_s = 0.0
+        self._idle_s, self._snapshot_digest = 0.0, b""
         self._handle_eviction = handle_eviction
         self._blobs: OrderedDict[bytes, Blob] = OrderedDict()
         self._attachments: dict[tuple[int, int], tuple[bytes, bytes]] = {}
@@ -81,6 +82,7 @@ class BlobCache:
             case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), aggregate):
                 return replace(message, aggregate=b""), self._get_blob(digest, aggregate)
             case ModelSnapshot(_, model, digest):
+                self._snapshot_digest = digest
                 return replace(message, model=memoryview(b"")), self._get_blob(digest, model)
             case SessionAccepted(signed_roster=roster, witness_entry=entry) if roster or entry:
                 blob = self._get_blob(*self._encode_attachment(roster, entry))
@@ -93,6 +95,11 @@ class BlobCache:
         while self._blobs and self._idle_s >= CACHE_TIMEOUT_S:
             self._evict_oldest_blob()
         return not self._blobs
+
+    def evict_snapshot(self) -> None:
+        """Call this once the leader has released the job's snapshot."""
+        if self._blobs.pop(self._snapshot_digest, None):
+            self._handle_eviction(self._job_id, self._snapshot_digest)
 
     def _evict_oldest_blob(self) -> None:
         self._handle_eviction(self._job_id, self._blobs.popitem(last=False)[0])

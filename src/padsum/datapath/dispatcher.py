@@ -399,6 +399,9 @@ class Dispatcher:
         limits_bytes[job_id] = max(limits_bytes.get(job_id, 0), get_max_message_bytes(round_.scheme))
 
     def _release_idle_jobs(self) -> None:
+        for job_id, cache in self._blob_caches.items():
+            if (history := self._leader.get_job(job_id).history) is None or not history.has_snapshot:
+                cache.evict_snapshot()
         for job_id in [key for key, cache in self._blob_caches.items() if cache.evict_if_idle(self.traffic_interval_s)]:
             del self._blob_caches[job_id]
         for job_id in [key for key in self._upload_limits_bytes if not self._leader.state.get_job(key).is_active]:

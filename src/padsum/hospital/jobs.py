@@ -11,6 +11,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import SiteSettings, get_dataset_directories
 from padsum.errors import PadsumError
 from padsum.events import Observer
+from padsum.heap import prepare_heap
 from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_settings, read_signed_job
@@ -78,7 +79,10 @@ class HospitalJobs:
                 runner.contributor.store_feedback()
 
     def load_model(self, data: bytes) -> Model:
-        return self._environment.load_model(data)
+        """A large model is loaded off the event loop, so this also hashes the first version's signed parameters."""
+        if isinstance(model := self._environment.load_model(data), GlobalModel) and not model.round_count:
+            _ = model.parameter_digest
+        return model
 
     def create_updates(self, job_id: str) -> Updates:
         contributor = self._environment.create_contributor(self._learning)
@@ -138,6 +142,7 @@ class HospitalJobs:
             self._set_active(offer.job_id, False)
 
     def observe_model(self, model: Model, acceptance: JobAccepted) -> None:
+        prepare_heap(model.task.length)
         self._runners[model.job_id].contributor.logged_import_ids = acceptance.import_ids
         if self._site is not None and self._site.observe_model(cast(GlobalModel, model), acceptance):
             self._handle_change()

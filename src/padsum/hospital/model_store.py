@@ -95,7 +95,7 @@ class ModelStore:
         path, round_count = self._written.pop(model.job_id, (None, 0))
         if path is None or model.round_count < round_count:
             path = self._prepare_path(model.progress)
-        write_durably(path, b"".join((model.digest, *model.iterate_parts())))
+        write_durably(path, model.digest, *model.iterate_parts())
         if not model.is_finished:
             self._written[model.job_id] = path, model.round_count
 

@@ -10,8 +10,8 @@ from msgspec import Meta, Struct
 KEY_ID_SIZE = 16
 # Shorter keys are too short for the health tests.
 MIN_KEY_BYTES = 32
-# One stripe of 32 million symbols of 32 bits.
-MAX_KEY_BYTES = 128 << 20
+# One stripe of 100 million symbols of 24 bits.
+MAX_KEY_BYTES = 320 << 20
 MAX_BATCH_BYTES = MAX_KEY_BYTES
 MAX_BATCH_LINKS = 4096
 MAX_VOID_ROUNDS = 64

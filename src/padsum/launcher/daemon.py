@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import logging
 import os
-import platform
 import resource
 import signal
 from base64 import b64encode
@@ -27,6 +25,7 @@ from padsum.config.nodes import (
 from padsum.config.toml import read_table
 from padsum.config.trust import install_trust
 from padsum.errors import ConfigError, PadsumError
+from padsum.heap import configure_allocator, trim_heap
 from padsum.launcher.audit_retention import delete_old_audit_files
 from padsum.launcher.event_loop import DaemonLoop
 from padsum.launcher.exit_timer import ExitTimer
@@ -45,8 +44,6 @@ OPEN_FILE_LIMIT = 65536
 MAINTENANCE_INTERVAL_S = 3600.0
 BUNDLE_POLL_INTERVAL_S = 2.0
 HEAP_TRIM_INTERVAL_S = 60.0
-# The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
-_MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
 
 logger = logging.getLogger(__name__)
 
@@ -59,13 +56,6 @@ def raise_open_file_limit() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
 
 
-def configure_allocator() -> None:
-    """Keep freed buffers for the next round, which would otherwise fault every page in again."""
-    if platform.libc_ver()[0] == "glibc":
-        for option, value in _MALLOC_OPTIONS.values():
-            ctypes.CDLL(None).mallopt(option, value)
-
-
 async def _trim_heap() -> None:
     """Free closed connections, and release the free pages inside the heap (journal/decisions/soak.md).
 
@@ -75,8 +65,7 @@ async def _trim_heap() -> None:
     while True:
         await asyncio.sleep(HEAP_TRIM_INTERVAL_S)
         gc.collect()
-        if platform.libc_ver()[0] == "glibc":
-            await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
+        await asyncio.to_thread(trim_heap)
 
 
 def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:

@@ -98,7 +98,7 @@ class JobVerifier:
 
 def _has_signed_parameters(model: GlobalModel, signed_digest: bytes) -> bool:
     """A reused statistic has filled in the center, if the signed one is zero."""
-    if compute_parameter_digest(model.parameters) == signed_digest:
+    if model.parameter_digest == signed_digest:
         return True
     parameters = model.parameters.copy()
     if model.statistic is not None and model.job.has_center:

@@ -30,6 +30,7 @@ from padsum.legacy.model import inputs, replay
 from padsum.legacy.model.upgrade import upgrade_progress
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
+from padsum.protocol.aggregate import widen_values
 from padsum.protocol.costs import RoundCost
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.operators import OperatorSigner
@@ -54,6 +55,8 @@ REPLAY_ONLY_MESSAGE: Final = (
 )
 # A short job takes large steps, and would lose AUC to stale gradients (journal/decisions/stale-updates.md).
 _ROUNDS_PER_PENDING_ROUND: Final = 100
+# A further active round keeps an update, a model version and sums in memory (journal/decisions/large-models.md).
+MAX_OVERLAPPING_VALUE_COUNT: Final = 2**25
 _BIN32_TAG: Final = b"\xc6"  # MessagePack's type byte for binary data of 65,536 bytes or more.
 
 
@@ -144,8 +147,16 @@ class GlobalModel:
             hasher.update(part)
         return hasher.digest()
 
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.iterate_parts()))
+
     def serialize(self) -> bytes:
         return b"".join(self.iterate_parts())
+
+    @cached_property
+    def parameter_digest(self) -> bytes:
+        return compute_parameter_digest(self.parameters)
 
     def describe_job(self) -> bytes:
         return msgspec.msgpack.encode(self.build_description())
@@ -191,6 +202,8 @@ class GlobalModel:
         return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
 
     def can_overlap(self, pending_count: int) -> bool:
+        if pending_count and self.task.length > MAX_OVERLAPPING_VALUE_COUNT:
+            return False
         if self.job.clips_patients and pending_count * _ROUNDS_PER_PENDING_ROUND > self.job.rounds:
             return False
         base = self.progress
@@ -204,6 +217,8 @@ class GlobalModel:
         """Return the next version. Any integers give finite parameters, and the same bits on every machine."""
         self._check_aggregate(total, summary)
         quantizer = self.build_quantizer(summary.encoding)
+        # A training round's sum can be large, and is converted in chunks.
+        total = total if self.progress.kind == "training" else widen_values(total)
         progress, arrays = rounds.apply_round(self.progress, self._arrays, total, summary, quantizer)
         return GlobalModel(progress, {**self._arrays, **arrays})
 
@@ -317,7 +332,7 @@ class ReplayedModel(GlobalModel):
     def apply_aggregate(self, total: IntegerVector, summary: RoundSummary) -> GlobalModel:
         self._check_aggregate(total, summary)
         frozen_summary = inputs.RoundSummary(*(getattr(summary, name) for name in inputs.RoundSummary._fields))
-        return ReplayedModel(self.frozen.apply_aggregate(total, frozen_summary))
+        return ReplayedModel(self.frozen.apply_aggregate(widen_values(total), frozen_summary))
 
     def replace_progress(self, progress: JobProgress) -> GlobalModel:
         return self
@@ -383,7 +398,7 @@ def compute_parameter_digest(parameters: FloatArray) -> bytes:
     return hashlib.sha256(parameters.astype("<f4", copy=False).data).digest()
 
 
-def load_model(data: bytes) -> GlobalModel:
+def load_model(data: bytes | memoryview) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
         model = _decode_model(data)
@@ -393,10 +408,10 @@ def load_model(data: bytes) -> GlobalModel:
     return model
 
 
-def _decode_model(data: bytes) -> GlobalModel:
+def _decode_model(data: bytes | memoryview) -> GlobalModel:
     version = msgspec.msgpack.decode(data, type=_Versioned).format_version
     if version in replay.FORMAT_VERSIONS:
-        return ReplayedModel(replay.decode_model(data))
+        return ReplayedModel(replay.decode_model(bytes(data)))
     check_format_version("model", version, FORMAT_VERSION, ModelError)
     stored = msgspec.msgpack.decode(data, type=_StoredModel)
     arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}

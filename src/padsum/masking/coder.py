@@ -8,16 +8,16 @@ tags reveal nothing.
 
 from collections.abc import Collection, Mapping, Sequence
 from functools import lru_cache
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.masking.checksum import CHECKSUM_LENGTH, ChecksumContext
 from padsum.masking.errors import ChecksumError, FieldError, MaskedSumError, SelfCheckError, TagError
-from padsum.masking.field import Symbols
+from padsum.masking.field import Field, Symbols
 from padsum.masking.hashing import LinearHash
-from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, Scheme, Skips
+from padsum.masking.scheme import Scheme, Skips
 from padsum.masking.syndromes import compute_syndromes, correct_wraps
 from padsum.masking.task import IntegerVector
 
@@ -228,6 +228,11 @@ def _add_rows(rows: Sequence[Symbols], row_length: int) -> NDArray[np.int64]:
     return total.astype(np.int64)
 
 
+def _choose_sum_type(field: Field) -> type[np.signedinteger[Any]]:
+    """Return the narrowest type that needs a reduction only after 32 terms or more."""
+    return np.int16 if field.prime <= 2**10 else np.int32
+
+
 class MaskedSum:
     """A sum of verified uploads. Sums of disjoint sets of uploads, made in any process, merge into one."""
 
@@ -235,12 +240,11 @@ class MaskedSum:
         self._coder = coder
         self._scheme = coder.scheme
         self._totals = [
-            np.zeros(
-                (coder.scheme.masked_row_count, segment.row_length),
-                np.int32 if segment.field.prime * (MAX_PARTICIPANT_COUNT + 1) < 2**31 else np.int64,
-            )
+            np.zeros((coder.scheme.masked_row_count, segment.row_length), _choose_sum_type(segment.field))
             for segment in coder.scheme.segments
         ]
+        # Since the last reduction, by segment. The magnitude of each total is below that many times its prime.
+        self._term_counts = [0] * len(self._totals)
 
     def add_upload(self, sender_id: int, skipped_ids: Collection[int], pad_tags: bytes, payload: bytes) -> None:
         """Raise FieldError or TagError, and add nothing, if the payload is malformed or has wrong symbols."""
@@ -257,19 +261,24 @@ class MaskedSum:
         row_count = self._scheme.masked_row_count
         self._combine_rows(np.add, range(row_count), self._coder.decode_rows(encoded_sum, row_count))
 
-    def encode(self) -> bytes:
+    def get_symbols(self) -> Segmented:
         segments = self._scheme.segments
-        return self._coder.encode_rows(
-            [segment.field.convert_to_symbols(total) for segment, total in zip(segments, self._totals, strict=True)]
-        )
+        return [segment.field.convert_to_symbols(total) for segment, total in zip(segments, self._totals, strict=True)]
+
+    def encode(self) -> bytes:
+        return self._coder.encode_rows(self.get_symbols())
 
     def _combine_rows(self, operation: np.ufunc, row_indexes: Sequence[int], matrices: Segmented) -> None:
         """Apply `operation` in place, to one run of consecutive `row_indexes` at a time."""
         count = len(row_indexes)
         stops = [stop for stop in range(1, count + 1) if stop == count or row_indexes[stop] > row_indexes[stop - 1] + 1]
-        for total, rows in zip(self._totals, matrices, strict=True):
-            if rows.dtype == np.uint32:
-                rows = rows.view(np.int32)  # NumPy would add uint32 to int32 in int64.
+        for index, (total, rows) in enumerate(zip(self._totals, matrices, strict=True)):
+            field = self._scheme.segments[index].field
+            self._term_counts[index] += 1
+            if self._term_counts[index] * field.prime > 2 ** (8 * total.itemsize - 1):
+                total[:], self._term_counts[index] = field.convert_to_symbols(total), 2
+            if rows.itemsize == total.itemsize:
+                rows = rows.view(total.dtype)  # NumPy would add unsigned to signed integers in a wider type.
             for start, stop in zip([0, *stops], stops, strict=False):
                 target = total[row_indexes[start] : row_indexes[stop - 1] + 1]
                 operation(target, rows[start:stop], out=target)

@@ -75,8 +75,10 @@ class Field:
 
     def convert_to_signed(self, symbols: Symbols) -> NDArray[np.int32]:
         """Map symbols to their representatives within +-`max_abs_value`."""
-        values = symbols.astype(np.int32)
-        values -= np.multiply(symbols > self.max_abs_value, self.prime, dtype=np.int32)
+        values = symbols.astype(np.int32, order="C")
+        for start in range(0, values.size, BLOCK_ELEMENTS):
+            block = values.reshape(-1)[start : start + BLOCK_ELEMENTS]
+            block -= np.multiply(block > self.max_abs_value, self.prime, dtype=np.int32)
         return values
 
     def reduce(self, values: NDArray[np.integer[Any]]) -> Symbols:

@@ -383,7 +383,7 @@ class OperatorClient:
         return await self.call_leader(requests.ReserveJobNumber(), int)
 
     async def start_job(self, model: bytes, schedule: JobSchedule, is_dry_run: bool = False) -> requests.StartedJob:
-        return await self.call_leader(requests.StartJob(model, schedule, is_dry_run), requests.StartedJob)
+        return await self.call_leader(requests.StartJob(memoryview(model), schedule, is_dry_run), requests.StartedJob)
 
     async def update_job(self, signed_job: SignedJob) -> list[str]:
         """Return warnings."""

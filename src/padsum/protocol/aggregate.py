@@ -23,7 +23,7 @@ AGGREGATE_FORMAT_VERSION = 2
 MAGIC = b"PSAG"
 HEADER = struct.Struct("<4sBBxx")
 CHECK_HEADER = struct.Struct(f"<QI32s{CHECKSUM_LENGTH}H")
-MAX_VALUE_COUNT = 2**26
+MAX_VALUE_COUNT = 2**27
 
 
 def encode_aggregate(total: IntegerVector, context: ChecksumContext, checksums: Symbols) -> bytes:
@@ -44,11 +44,18 @@ def encode_aggregate(total: IntegerVector, context: ChecksumContext, checksums: 
 
 def decode_aggregate(data: bytes) -> IntegerVector:
     """Return the values, without verifying the checksums. The result may be read-only."""
-    return _parse_aggregate(data)[0]
+    return widen_values(_parse_aggregate(data)[0])
+
+
+def widen_values(total: IntegerVector) -> IntegerVector:
+    return total.astype(np.promote_types(total.dtype, np.int32), copy=False)
 
 
 def verify_aggregate(data: bytes, round_id: int, participant_ids: Collection[int]) -> IntegerVector:
-    """Return the values. Raise ProtocolError unless they are this round's sum over this list; format 1 cannot tell."""
+    """Return the values, in a type that may be as narrow as int8.
+
+    Raise ProtocolError unless they are this round's sum over this list; format 1 cannot tell.
+    """
     total, checks = _parse_aggregate(data)
     if checks is not None:
         plan_hash, bound, checksums = checks
@@ -87,12 +94,12 @@ def _decompress_values(stream: memoryview, length: int, width: int) -> IntegerVe
         raise ProtocolError(f"the aggregate's values are damaged: {error}") from None
     if len(content) != length * width or not decompressor.eof or decompressor.unused_data:
         raise ProtocolError(f"the aggregate does not have length={length} values of width={width}")
-    planes, total = np.frombuffer(content, np.uint8).reshape(width, length), np.empty(length, np.int32)
+    planes = np.frombuffer(content, np.uint8).reshape(width, length)
+    total: IntegerVector = np.empty(length, (np.int8, np.int16, np.int32)[width - 1])
     for start in range(0, length, BLOCK_ELEMENTS):
-        codes = total[start : start + BLOCK_ELEMENTS]
-        codes[:] = planes[-1, start : start + BLOCK_ELEMENTS]
+        codes = planes[-1, start : start + BLOCK_ELEMENTS].astype(np.int32)
         for plane in planes[-2::-1, start : start + BLOCK_ELEMENTS]:
             codes <<= 8
             codes |= plane
-        np.bitwise_xor(codes >> 1, -(codes & 1), out=codes)
+        total[start : start + BLOCK_ELEMENTS] = (codes >> 1) ^ -(codes & 1)
     return total

@@ -12,7 +12,7 @@ from padsum.protocol.model import Model, RoundSummary
 from padsum.protocol.signing import compute_digest
 
 MAX_STEP_COUNT = 32
-# The steps may take this much memory, or as much as the parameters if that is more.
+# The steps may take this much memory, or half as much as the parameters if that is more.
 MAX_STEP_BYTES = 32 * 2**20
 PARAMETER_BYTES = 4
 
@@ -57,7 +57,7 @@ class ModelHistory:
 
     def append(self, step: Publish, model: Model) -> None:
         self._steps.append((self.model.digest, step))
-        max_bytes = max(MAX_STEP_BYTES, PARAMETER_BYTES * max(self.model.task.length, model.task.length))
+        max_bytes = max(MAX_STEP_BYTES, PARAMETER_BYTES // 2 * max(self.model.task.length, model.task.length))
         self.model = model
         while sum(len(kept.aggregate) for _, kept in self._steps) > max_bytes:
             self._steps.popleft()
@@ -79,6 +79,14 @@ class ModelHistory:
             self._snapshot = model.digest, ModelSnapshot(model.job_id, memoryview(model.serialize()), model.digest)
         snapshot_digest, snapshot = self._snapshot
         return snapshot, self.get_steps_since(snapshot_digest) or ()
+
+    @property
+    def has_snapshot(self) -> bool:
+        return self._snapshot is not None
+
+    def release_snapshot(self) -> None:
+        """Call this when no hospital may still have to resume its transfer."""
+        self._snapshot = None
 
     def get_steps_since(self, model_digest: bytes) -> tuple[Publish, ...] | None:
         """Return the steps from that model to the current one, or None if it is not a recent version."""

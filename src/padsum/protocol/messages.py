@@ -38,8 +38,8 @@ IDLE_BEACON_INTERVAL_S = 2.0
 MAX_ROUTE_COUNT = 256
 # The jobs that one hospital may be offered at a time, queued and recently ended ones included.
 MAX_JOB_COUNT = 1024
-# A model of 32 million parameters with its optimizer state and best version takes 640 MB.
-MAX_BLOB_BYTES = 2**30
+# A model of 100 million parameters with Adam's state, a control variate and its best version takes 2 GB.
+MAX_BLOB_BYTES = 2**31
 # A catch-up has a snapshot, up to 32 steps and a roster.
 MAX_PENDING_BLOB_COUNT = 40
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]

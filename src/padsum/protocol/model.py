@@ -69,6 +69,10 @@ class Model(Protocol):
     def rejected_round_id(self) -> int | None:
         """The latest saved round whose sum healthy hospitals cannot have produced."""
 
+    @property
+    def size_bytes(self) -> int:
+        """The length of `serialize()`."""
+
     def serialize(self) -> bytes: ...
 
     def describe_job(self) -> bytes:

@@ -88,8 +88,18 @@ class BlobFiles:
     def verify_blob(self, entry: object, digest: bytes) -> int | None:
         """Return the size of the blob as read from the device, past the page cache, or None if it is damaged."""
         path = self.get_path(digest, is_transient=self._is_transient(entry))
-        data = self._read_verified(path, digest, is_cached=False)
-        return None if data is None else len(data)
+        size_bytes = 0
+
+        def hash_file(path: Path) -> bytes:
+            nonlocal size_bytes
+            hasher = hashlib.sha256()
+            for chunk in self._disk.iterate_uncached(path):
+                hasher.update(chunk)
+                size_bytes += len(chunk)
+            return hasher.digest()
+
+        is_intact = read_if_exists(path, hash_file) == digest
+        return size_bytes if is_intact else None
 
     def delete_blobs(self, digests: Collection[bytes]) -> None:
         for digest in digests:
@@ -113,6 +123,6 @@ class BlobFiles:
         for directory in (*directories, self._kept_directory, self._kept_directory.parent) if directories else ():
             self._disk.sync_directory(directory)
 
-    def _read_verified(self, path: Path, digest: bytes, *, is_cached: bool = True) -> bytes | None:
-        data = read_if_exists(path, None if is_cached else self._disk.read_uncached)
+    def _read_verified(self, path: Path, digest: bytes) -> bytes | None:
+        data = read_if_exists(path)
         return data if data is not None and has_digest(data, digest) else None

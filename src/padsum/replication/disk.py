@@ -2,17 +2,20 @@
 
 import os
 import shutil
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from padsum import storage
 
+_CHUNK_BYTES = 2**20
 
-def _read_uncached(path: Path) -> bytes:
+
+def _iterate_uncached(path: Path) -> Iterator[bytes]:
     with path.open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        return file.read()
+        while chunk := file.read(_CHUNK_BYTES):
+            yield chunk
 
 
 def _sync_file(path: Path) -> None:
@@ -30,7 +33,7 @@ class Disk:
     create_directory: Callable[[Path], None] = storage.create_directory
     sync_directory: Callable[[Path], None] = storage.sync_directory
     sync_file: Callable[[Path], None] = _sync_file
-    read_uncached: Callable[[Path], bytes] = _read_uncached
+    iterate_uncached: Callable[[Path], Iterable[bytes]] = _iterate_uncached
     get_free_bytes: Callable[[Path], int] = lambda directory: shutil.disk_usage(directory).free
     # None stands for the count of the stored format, `segments.SEGMENT_ENTRY_COUNT`.
     segment_entry_count: int | None = None
@@ -38,6 +41,9 @@ class Disk:
     # A replica that lacks this many entries copies whole segments, and their blobs after it votes.
     min_deferred_entry_count: int = 8192
     probe_bytes: int = 2**20
+
+    def read_uncached(self, path: Path) -> bytes:
+        return b"".join(self.iterate_uncached(path))
 
 
 LOCAL_DISK = Disk()

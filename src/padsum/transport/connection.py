@@ -20,8 +20,9 @@ from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tcp_counters import read_received_bytes
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
-# A model of 32 million parameters with its optimizer state and best version takes 640 MB.
-MAX_FRAME_BYTES = 2**30
+# A model of 100 million parameters with Adam's state, a control variate and its best version takes 2 GB. The aggregate
+# that is replicated with it takes up to 300 MB.
+MAX_FRAME_BYTES = 3 * 2**30
 # The limit on queued bytes, in addition to twice the largest frame so far.
 MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64

@@ -245,6 +245,7 @@ class JobCoordinator:
                 subscription.import_id = self._reported_import_ids[hospital_id] = report.import_id
                 self.scheduler.availability.rows["training_s"][hospital_id] = report.training_s
                 self.planner.observe_weight(hospital_id, report.weight)
+                self._publisher.handle_report(hospital_id, self._get_history())
             case Unsubscribe():
                 effects = self._publisher.offer_job(subscriptions.by_hospital.keys() & {hospital_id})
                 subscriptions.add_refusal(hospital_id, report)

@@ -30,6 +30,15 @@ class JobPublisher:
         self._sessions = shared.sessions
         self._subscriptions = subscriptions
         self._offer: JobOffer | None = None
+        # The hospitals that have been sent a snapshot, and have yet to report on it.
+        self._loading_ids: set[int] = set()
+
+    def handle_report(self, hospital_id: int, history: ModelHistory) -> None:
+        """A snapshot takes as much memory as its model, so it is released once all of its recipients have it."""
+        if hospital_id in self._loading_ids:
+            self._loading_ids.remove(hospital_id)
+            if not self._loading_ids:
+                history.release_snapshot()
 
     def offer_job(self, hospital_ids: Iterable[int]) -> list[Effect]:
         member_ids = sorted(self._subscriptions.cohort_ids.intersection(hospital_ids))
@@ -93,6 +102,8 @@ class JobPublisher:
     ) -> list[Effect]:
         """Return the JobAccepted, preceded by the snapshot and the steps that it refers to."""
         snapshot, steps = history.get_catch_up(subscription.model_digest)
+        if snapshot is not None:
+            self._loading_ids.add(hospital_id)
         acceptance = JobAccepted(
             self._job_id,
             subscription.number,

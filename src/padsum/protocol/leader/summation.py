@@ -157,9 +157,10 @@ class Summation(Listing):
 
     def _close_round(self, now: float) -> list[Effect]:
         """Return the commit, or what replaces the wrong partial sums. The leader's own sum is checked when decoded."""
-        own_sum = self._own_uploads.get_partial_sum(set(self.participant_ids).difference(*self._partial_sums))
+        own_ids = set(self.participant_ids).difference(*self._partial_sums)
+        sums = [*self._partial_sums.values(), *([self._own_uploads.get_partial_sum(own_ids)] if own_ids else ())]
         response_tags = self.compute_response_tags(self.participant_ids)
-        masked_sum = self._merge_sums([own_sum, *self._partial_sums.values()]) if self._partial_sums else own_sum
+        masked_sum = self._merge_sums(sums) if self._partial_sums else sums[0]
         wrong_groups = []
         if self._partial_sums and not self._coder.has_valid_tags(masked_sum, self.participant_ids, response_tags):
             wrong_groups = [
@@ -187,4 +188,6 @@ class Summation(Listing):
                 total.merge_partial_sum(encoded_sum)
         except FieldError:
             return b""
-        return total.encode()
+        symbols = total.get_symbols()
+        del total
+        return self._coder.encode_rows(symbols)

@@ -1,0 +1,45 @@
+# Models of 100 million parameters
+
+**Problem.** A ViT-B has 86 million parameters, and the limit was 32 million. With the limit raised, `vision_transformer` took 2,233 MB per hospital and 3,483 MB at the leader; the targets were 1,400 and 2,000.
+A large job's arithmetic also blocked the hospital's event loop for seconds, and with it the heartbeats and all other jobs.
+
+## Arithmetic off the event loop
+
+From 500,000 values on, a hospital quantizes, masks, converts pads, responds and applies a sum in a thread. The handler of each input is a generator, and the job's later inputs wait in its queue, so each job still sees them in order.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What waits | The whole job | Only the round: a plan must follow the version that it names, and an outcome the upload |
+| A round ends meanwhile | Its pads are zeroed when the thread returns, and nothing is sent | Zeroing at once: the thread would subtract partly zeroed pads |
+| The session ends meanwhile | Unread messages and the new version are dropped | Keeping the version: the next `Hello` has named the old one as its base |
+| A hospital slower than the rounds | After four unread sums it subscribes again | No limit: the blocked loop used to slow the sender, and a queue does not |
+| Which thread | A new one per call | The default executor, in which several large jobs would delay the fsyncs |
+
+Half of the simulation's `--cohorts` seeds run all arithmetic this way. The copy of an upload into its frame and the hash of the sent record remain on the loop.
+
+## Memory
+
+Figures are bytes per parameter at the peak, from `tracemalloc` with 12 hospitals and 12 or 36 million parameters. They add up to more than the RSS, since zero pages count.
+
+| Change | Saves at a hospital | Saves at the leader |
+|---|---|---|
+| Rounds above 2^25 values do not overlap | 8: a waiting update and a third model | the second round's sums and uploads |
+| A verified sum stays int8 or int16 | 2 to 3 | 2 to 3 |
+| Masked sums in int16 for primes up to 1,024, reduced every 32 terms or less often | | 2.7 for each of up to three |
+| The snapshot and its parts are released when the last recipient has reported | | 8 to 10, which stayed for seven rounds |
+| The steps take at most half of the parameters' size | | 2 |
+| Signed conversion, the scrubber's hash and the stored model in chunks | 4 | 5 and 4 |
+| Total | 23.4 to 12.0 | 59 to 17.6; 25 if all uploads go through the leader |
+
+Rounds of that size wait minutes for key on real links, and the links generate key during training too, so the overlap gained little there.
+
+What `tracemalloc` did not show was glibc's heap. With 45 million parameters, a follower kept 220 MB of freed snapshot parts, and a hospital peaked at 808 MB for 540 MB of arrays.
+A trim after each large transfer was not enough: at 86 million, hospitals took 1,414 MB, the leader 1,713 and the followers, which added the uploads, 2,056.
+A process that sees a round of 2^25 values now lowers its mmap threshold from 32 to 4 MiB, which took that hospital from 808 to 657 MB.
+
+An aggregator keeps each upload until the list is committed: 1.2 bytes per parameter and hospital. In two of six runs at a load above 100 on 32 cores, the hospitals were not spread before the first round, and the leader took 26 in all.
+The run that logged the cause had lost both links to the followers at that moment. Spilling uploads to disk would bound this, but aggregators keep nothing on disk.
+
+## Limits
+
+Blobs and operators' requests end at 2 GiB and frames at 3 GiB: 100 million parameters with Adam, a control variate and a best version take 2.0 GB. A pad may have 320 MiB, for the graph scheme's single stripe.
