@@ -32,6 +32,7 @@ On `field_network` a hospital makes about 50 key requests per update, and polls 
 | Stock reports every 0.8 s instead of 0.4 s | 68.4 | 66.0 | All roles on `reference`, side by side, at the same rate |
 | The main loop's timer moves without a wakeup; paths of the consent files are joined once | 1.3 | 0.4 | That loop |
 | Heartbeats from a timer's callback | 1.6 | 1.3 | Heartbeats |
+| Routes are checked every 0.4 s if heartbeats are as rare, and an unchanged beacon causes no poll | 4.7 | 3.9 | ms per second of a hospital between paced rounds |
 | Threads without `concurrent.futures`; the record of sent data without file objects | 3.5 | 1.8 | A hospital's worker threads |
 | One TLS record per small frame, and no queue for it | 0.42 | 0.35 | A hospital's control messages; within the error |
 | [Anchors and larger segments](key-health-tests.md) | 235 | 58 | ns per key byte of a real device. No scenario has one |
@@ -44,7 +45,7 @@ is the limit, and half of the cores were idle. It now measures that thread. A ru
 
 | `reference` | ms |
 |---|---|
-| A hospital's arithmetic, with warm code: training 1, noise 2, pads and tags 2.6, masking 2.4, health tests 1, response 0.3, aggregate and model 2.5 | 12 |
+| A hospital's arithmetic, from single-process timings and the profile: training 1, noise 2, pads and tags 2.6, masking 2.4, health tests 1, response 0.3, aggregate and model 2.5 | 12 |
 | The servers' arithmetic, and the kernel's generator | 2.5 |
 | TLS handshakes of five dropouts per round, at both ends, in OpenSSL 3.0 | 4.5 |
 | System calls, TLS records and fsyncs | 9 |

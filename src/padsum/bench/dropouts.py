@@ -5,6 +5,7 @@ dropouts by itself, on one machine or many, and the count per round is exact wit
 """
 
 from collections.abc import Collection
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -13,6 +14,8 @@ from padsum.bench.seeding import Stream, create_generator, draw_ranks, shuffle_b
 
 # What phase="any" draws from.
 PHASES: tuple[DropoutPhase, ...] = ("before_key_fetch", "after_key_fetch", "after_upload", "during_unmask")
+
+_draw_ranks = lru_cache(maxsize=1)(draw_ranks)
 
 
 class RoundDropout(Struct, frozen=True):
@@ -25,7 +28,9 @@ class RoundDropout(Struct, frozen=True):
 
 def draw_dropouts(scenario: Scenario, round_id: int, member_ids: Collection[int]) -> dict[int, RoundDropout]:
     """Return the dropouts of `round_id` by hospital ID. No hospital is drawn twice in one round."""
-    ranks = draw_ranks(scenario.seed, Stream.DROPOUT_RANKS, scenario.federation.hospitals)
+    if not scenario.dropouts:
+        return {}
+    ranks = _draw_ranks(scenario.seed, Stream.DROPOUT_RANKS, scenario.federation.hospitals)
     generator = create_generator(scenario.seed, Stream.DROPOUTS, round_id)
     candidate_ids = sorted(member_ids)
     dropouts: dict[int, RoundDropout] = {}

@@ -39,7 +39,9 @@ from padsum.transport.proxy import find_proxy
 from padsum.transport.send_queue import SendCheck
 from padsum.transport.tls import Address, Identity
 
+# The routes are checked less often in a session whose heartbeats are as rare: with paced rounds or a large roster.
 TICK_S = 0.25
+SLOW_TICK_S = 0.4
 
 
 class Session(Protocol):
@@ -47,6 +49,9 @@ class Session(Protocol):
 
     @property
     def is_accepted(self) -> bool: ...
+
+    @property
+    def heartbeat_interval_s(self) -> float: ...
 
     def is_subscribed(self, job_id: str) -> bool: ...
 
@@ -87,6 +92,7 @@ class Uplink:
         # The route and the leader that the session has been told.
         self._name: str | None = None
         self._leader_id: int | None = None
+        self._beacon: Beacon | None = None
         self._sent_report: RouteReport | None = None
         # The active rounds in which this session has carried a masked message, and the time of the last one until a
         # later probe has returned. A round also ends if the route has stalled at that message.
@@ -144,9 +150,10 @@ class Uplink:
             for name in self._routes.pop_due_probes(now):
                 self._channels[name].send(encode_message(Probe(now)), is_urgent=True)
             self._report_routes()
-            await asyncio.sleep(TICK_S)
+            is_slow = self._session.is_accepted and self._session.heartbeat_interval_s >= SLOW_TICK_S
+            await asyncio.sleep(tick_s := SLOW_TICK_S if is_slow else TICK_S)
             for name, channel in self._channels.items():
-                self._routes.measure_silence(name, channel.received_bytes, TICK_S)
+                self._routes.measure_silence(name, channel.received_bytes, tick_s)
 
     async def _serve_channel(self, peer: Identity, channel: Channel) -> None:
         name = str(peer)
@@ -250,8 +257,9 @@ class Uplink:
             if name is not None and self._name in self._channels:
                 self._remove_channel(self._name)
             self._end_session()
-        if name is not None and beacon is not None:
-            self._name = name
+        is_known = (name, beacon) == (self._name, self._beacon) and self._session.is_accepted
+        if name is not None and beacon is not None and not is_known:
+            self._name, self._beacon = name, beacon
             self._leader_id = self._peers[name][0].node_id if beacon.leader_id is None else beacon.leader_id
             self._session.handle_message(self._leader_id, Beacon(beacon.term))
 
