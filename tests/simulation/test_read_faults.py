@@ -15,7 +15,6 @@ from tests.simulation.test_sequences import create_simulations, run_until, run_u
 from tests.support.planting import plant_wrappers
 
 SEED_COUNT = 5
-MAX_SEED_COUNT = 30
 FAULT_DURATION_S = 40.0
 # Under half of the time after which a hung read would count as a stalled disk.
 RESUMPTION_TIMEOUT_S = 20.0
@@ -53,20 +52,24 @@ def test_each_read_of_a_start_may_fail(role):
     assert any(outcomes)
 
 
-def test_simulation_catches_a_read_error_that_counts_as_an_empty_log(monkeypatch):
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_simulation_catches_a_read_error_that_counts_as_an_empty_log(monkeypatch, has_bug):
     def ignore_error(read_if_exists, *arguments):
         with contextlib.suppress(OSError):
             return read_if_exists(*arguments)
 
-    plant_wrappers(monkeypatch, {"replication.segments.read_if_exists": ignore_error})
-    for seed in range(MAX_SEED_COUNT):
-        try:
-            Simulation(seed, fault_kinds=("read_faults_at_start",)).run()
-        except ViolationError as violation:
-            # The planted bug can also crash a daemon, which does not show that the checker notices a loss.
-            if "is overwritten, and not kept aside" in str(violation):
-                return
-    pytest.fail(f"none of MAX_SEED_COUNT={MAX_SEED_COUNT} seeds reports an overwritten log")
+    def restart_with_unreadable_segments(simulation):
+        _, follower, _ = run_until_healthy(simulation)
+        run_until_saved(simulation, 4)
+        follower.stop()
+        simulation.faults.add_read_fault(follower, 5.0, is_hung=False, matches=lambda name: name.endswith(".log"))
+        follower.start()
+        simulation.timeline.run_until(simulation.timeline.now + 5.0)
+
+    if has_bug:
+        plant_wrappers(monkeypatch, {"replication.segments.read_if_exists": ignore_error})
+    with pytest.raises(ViolationError, match="overwritten, and not kept") if has_bug else contextlib.nullcontext():
+        create_simulations("striped", 1)[0].run(restart_with_unreadable_segments)
 
 
 def reconnect_hospital(simulation, break_reads):
