@@ -18,3 +18,7 @@ The machine's load was 60 to 130 in all runs.
 
 **Tiny pads.** A pad of 72 B takes 568 B of a device's key, which the health tests need. The shares counted 72 B, so a job with four such rounds per second
 seemed to be within its share, always had the earliest deadline, and left a job with 15% of the supply no round in 130 s. The planner now takes 568 B for the least pad on buffered links.
+
+That gave it 5 of 8 rounds. A buffered link in a group reports the group's rate, since its pool's growth shows none, so a link that is slower than its group hides an overload.
+Earliest-deadline-first then serves the frequent job alone. A missed interval is now evidence too: the jobs that ask for more, and took key meanwhile, lose their priority for ten of those intervals.
+It then had 9 of 10. Keeping the missed deadline as the job's rank was rejected on paper: it saves only every second interval, and a late large job would stop all small ones.

@@ -11,6 +11,7 @@ from padsum.scheduling.buffers import MIN_BUFFERED_PAD_BYTES
 from padsum.scheduling.capacity import SharedCapacity
 from padsum.scheduling.decisions import WaitCause
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.simulated_links import SimulatedLinks
 from padsum.scheduling.simulation import Environment, Outages, SimulatedJob, Simulation
 from tests.scheduling.test_simulated_schedules import create_rates
 
@@ -107,6 +108,17 @@ def test_overload_is_shared_max_min_fairly_by_weight():
     assert [simulation.allocator.is_above_share(job.name) for job in (modest, *greedy)] == [False, True, True]
     assert not list_rounds(simulation, "unpaced", 10)
     assert simulation.get_wait("unpaced").cause is WaitCause.KEY
+
+
+def test_overload_that_the_reported_rates_hide_starves_no_modest_job(monkeypatch):
+    """A buffered link in a capacity group reports the group's rate, although its own may be lower."""
+    generate_key = SimulatedLinks.generate_key
+    monkeypatch.setattr(SimulatedLinks, "generate_key", lambda links, duration_s: generate_key(links, duration_s / 2))
+    modest = create_job("modest", 1.5, interval_s=12)
+    simulation = simulate([modest, create_job("greedy", 0.6, interval_s=1)], 120)
+
+    assert count_rounds_by_interval(simulation, modest)[1:] == [1] * 9
+    assert simulation.allocator.is_above_share("greedy")
 
 
 def test_tiny_pads_count_with_the_key_that_they_take_from_a_device():

@@ -43,6 +43,8 @@ class _Job:
     # The key bytes of its rounds, decayed over STOCK_HORIZON_S.
     recent_bytes: float = 0.0
     opened_at: float = -math.inf
+    # Until then it counts as above its share, whatever the reported rates allow.
+    demoted_until: float = -math.inf
 
     @property
     def is_paced(self) -> bool:
@@ -160,8 +162,24 @@ class KeyAllocator:
             loads.append((indexes[debit_bytes > 0], debit_bytes[debit_bytes > 0] / job.scheduler.settings.interval_s))
         fractions = compute_served_fractions(loads, np.array([job.weight for job in demands]), supply)
         for job, fraction in zip(demands, fractions, strict=True):
-            job.priority = Priority.WITHIN_SHARE if fraction >= 1 else Priority.ABOVE_SHARE
+            job.priority = Priority.WITHIN_SHARE if fraction >= 1 and now >= job.demoted_until else Priority.ABOVE_SHARE
+        for job in demands:
+            _demote_larger_jobs(job, demands, now)
         self._shares_due_at = now + scheduler.stock.max_report_age_s
+
+
+def _demote_larger_jobs(job: _Job, paced_jobs: Iterable[_Job], now: float) -> None:
+    """If `job` is within its share and has missed an interval for lack of key, the reported rates are too high.
+
+    The jobs that ask for more, and have taken key meanwhile, are then above theirs.
+    """
+    scheduler, interval_s = job.scheduler, job.scheduler.settings.interval_s
+    is_late = scheduler.is_blocked_by_key and scheduler.grid.get_end(scheduler.reserved_since) <= now
+    for other in paced_jobs if is_late and job.priority is Priority.WITHIN_SHARE else ():
+        is_larger = other.virtual_cost / other.scheduler.settings.interval_s > job.virtual_cost / interval_s
+        if is_larger and other.opened_at > scheduler.reserved_since:
+            other.priority = Priority.ABOVE_SHARE
+            other.demoted_until = max(other.demoted_until, now + SAMPLE_COUNT * interval_s)
 
 
 def _build_reservation(job: _Job, later: _Job, paced_load: float, is_starved: bool, now: float) -> Reservation | None:
