@@ -1,12 +1,14 @@
 """What one job has cost one site, and the rules by which that changes."""
 
+import hashlib
 from collections.abc import Mapping
 from typing import Annotated, Final, Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
 
-from padsum.learning.signed_job import Count
+from padsum.learning.feature_statistic.identity import get_statistic_key
+from padsum.learning.signed_job import Count, JobStatement
 from padsum.protocol.costs import Amount, SiteCosts, Split, get_import_revision
 from padsum.protocol.releases import RosterCounts
 
@@ -33,11 +35,22 @@ class PatientSelection(msgspec.Struct, frozen=True, order=True, forbid_unknown_f
 
 
 class JobRevision(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
-    """`digest` is that of the signed statement. `job_number` is 0 if the statement has none."""
+    """`digest` is that of the signed statement. `job_number` is 0 if the statement has none.
+
+    `accounting_digest` is a result of `compute_accounting_digest`, or empty in the account of an earlier release.
+    """
 
     revision: Count = 0
     digest: str = ""
     job_number: Count = 0
+    accounting_digest: str = ""
+
+
+def compute_accounting_digest(statement: JobStatement) -> str:
+    """Hash the settings that decide which patients bear a split's cost, and which feature statistic it pays for."""
+    job, statistic_key = statement.job, get_statistic_key(statement.job, statement.parameter_digest)
+    values = job.kind, job.include_train, job.dataset, job.hospital_ids, job.trainer, statistic_key
+    return hashlib.sha256(msgspec.msgpack.encode((*values, job.privacy.enabled, job.hospital_level))).hexdigest()[:32]
 
 
 class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

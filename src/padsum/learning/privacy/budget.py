@@ -22,7 +22,13 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.cohorts import Membership
 from padsum.learning.job import describe_dataset
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
-from padsum.learning.privacy.accounts import EVERY_PATIENT_ID, JobAccount, JobRevision, PatientSelection
+from padsum.learning.privacy.accounts import (
+    EVERY_PATIENT_ID,
+    JobAccount,
+    JobRevision,
+    PatientSelection,
+    compute_accounting_digest,
+)
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.privacy.lifetime import EVERY_PATIENT, LifetimeCosts, Scope, get_job_scope
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
@@ -130,20 +136,26 @@ class HospitalBudget:
         return self.ledger.get_account(job_id).accepted.digest == hashlib.sha256(signed_job.content).hexdigest()
 
     def accept_revision(self, progress: JobProgress) -> None:
-        """Raise JobRefusedError for a statement that a later one has replaced, which may have lowered epsilon."""
+        """Raise JobRefusedError for a statement that a later one has replaced, which may have lowered epsilon.
+
+        Also raise it for a revision under which the account's costs would no longer bound a patient's.
+        """
         job_id, signed_job = progress.job_id, progress.signed_job
         if signed_job is not None and signed_job != self._jobs[job_id].accepted_job:
-            digest, job_number = (
-                hashlib.sha256(signed_job.content).hexdigest(),
-                signed_job.decode_statement().job_number,
-            )
+            digest, statement = hashlib.sha256(signed_job.content).hexdigest(), signed_job.decode_statement()
             accepted = self.ledger.get_account(job_id).accepted
             if progress.revision <= accepted.revision and accepted.digest not in ("", digest):
                 raise JobRefusedError(
                     f"the job's revision={progress.revision} does not follow revision={accepted.revision}, which this "
                     "hospital has accepted"
                 )
-            revision = JobRevision(progress.revision, digest, job_number or 0)
+            accounting_digest = compute_accounting_digest(statement)
+            if accepted.accounting_digest not in ("", accounting_digest):
+                raise JobRefusedError(
+                    f"revision={progress.revision} changes the job's kind, include_train, dataset, hospital_ids, "
+                    "backbone, trainer or level of privacy, on which its privacy costs depend; start a new job"
+                )
+            revision = JobRevision(progress.revision, digest, statement.job_number or 0, accounting_digest)
             self.ledger.update_account(job_id, lambda account: replace(account, accepted=revision))
             self._jobs[job_id].accepted_job = signed_job
         # An earlier release's job may have cost more than its budget.
