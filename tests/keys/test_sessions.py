@@ -37,3 +37,16 @@ async def test_key_outlives_a_session_only_if_no_other_run_can_have_used_it(
         assert await relay.clients[0].draw_pads(round_id, [1], 100, 25, 25)
     relay.clients[0].start_session(term, leader.planned_draws[0])
     assert bool(await count_buffered_bytes(relay)) == keeps_key
+
+
+async def test_failed_draw_does_not_show_that_no_other_run_has_used_the_key(device, relay):
+    """Another run from a snapshot may have drawn for that plan earlier, while enough of the key was fresh."""
+    leader = BufferTable()
+    await device.start_clients()
+    relay.clients[0].start_session(1, leader.planned_draws[0])
+    await relay.wait_for_stock()
+    leader.record_plan(5, [0])
+    assert not await relay.clients[0].draw_pads(5, [1], 1000 * PAD_BYTES, 25, 25)
+    assert await count_buffered_bytes(relay)
+    relay.clients[0].start_session(1, leader.planned_draws[0])
+    assert not await count_buffered_bytes(relay)

@@ -185,12 +185,16 @@ class KeyClient:
 
         A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that.
         """
-        self._draws = self._draws.add_round(round_id)
+        peer_ids = tuple(peer_ids)
         requests = [
             source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash)
             for source, group in self._group_peers(peer_ids).items()
         ]
-        return self._merge_pads(await gather_results(requests))
+        pads = self._merge_pads(await gather_results(requests))
+        # A failed link keeps its buffer, from which another run may have drawn this round's pad.
+        if all(peer_id in pads or peer_id not in self._buffered_links for peer_id in peer_ids):
+            self._draws = self._draws.add_round(round_id)
+        return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
         """Fetch this hospital's copy of the pad that each peer drew. `references` has each `Pad.reference` by peer."""
