@@ -1,6 +1,7 @@
 """A job's large arithmetic suspends that job alone, and a round or session may end meanwhile."""
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.events import MessageRefused, PadsUsed
 from padsum.masking import task
@@ -8,7 +9,8 @@ from padsum.protocol import log
 from padsum.protocol.history import apply_step
 from padsum.protocol.hospital.effects import Calculate
 from padsum.protocol.hospital.round import HospitalRound
-from padsum.protocol.round_messages import Response
+from padsum.protocol.messages import SessionMessage
+from padsum.protocol.round_messages import Open, Response, Unmask
 from tests.protocol.jobs import JobModel, JobScript
 
 HOSPITAL_ID = 3
@@ -98,3 +100,29 @@ def test_hospital_that_falls_far_behind_drops_the_sums_and_subscribes_again(scri
     assert "has yet to apply" in script.get_events(MessageRefused)[0].reason
     script.delay_messages()
     script.wait_for_inclusion("a")
+
+
+def test_message_in_one_jobs_queue_cannot_reach_the_round_of_another_job(script):
+    """Two threads could otherwise use one round's pads, while one of them destroys those."""
+    calculation, hospital = script.suspend_job(apply_step), script.hospitals[HOSPITAL_ID]
+    held_items = [calculation]
+
+    def is_delayed(hospital_id, item):
+        """Hold back everything from the next plan of job "b" on."""
+        if hospital_id != HOSPITAL_ID or isinstance(item, SessionMessage):
+            return False
+        if len(held_items) == 1 and isinstance(item, Open) and item.plan.job_id == "b":
+            held_items.append(item)
+        return item is calculation or len(held_items) > 1
+
+    script.is_delayed = is_delayed
+    script.run_until(lambda: len(held_items) > 1)
+    opening, leader_id = held_items[1], hospital.session.leader_id
+    round_id = opening.plan.round_id
+    decoy = replace(opening, plan=replace(opening.plan, job_id="a"))
+    for message in (decoy, Unmask(round_id, {}), opening):
+        hospital.handle_message(leader_id, message)
+    assert hospital._rounds.get_round(round_id).job_id == "b"
+    script._deliver_item(HOSPITAL_ID, calculation)
+    reasons = [event.reason for event in script.get_events(MessageRefused) if event.round_id == round_id]
+    assert reasons[-1] == f"round_id={round_id} is not active at this hospital"

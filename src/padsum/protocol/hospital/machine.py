@@ -358,7 +358,7 @@ class Hospital:
         job = self.jobs.get(job_id)
         match message:
             case Manifests() | Close() | Unmask():
-                yield from self._handle_round_message(message)
+                yield from self._handle_round_message(job_id, message)
             case Open():
                 yield from self._handle_plan(message)
             case Resend(round_id, needs_upload) if round_ := self._rounds.get_round(round_id):
@@ -572,9 +572,10 @@ class Hospital:
         round_.sent_messages += [send for send in sends if isinstance(send.message, Upload | Acknowledge)]
         self._add_effects(round_.job_id, effects)
 
-    def _handle_round_message(self, message: LeaderRoundMessage) -> Steps[None]:
+    def _handle_round_message(self, job_id: str, message: LeaderRoundMessage) -> Steps[None]:
+        """Only its own job's queue may use a round. A lying leader can give its ID to another job's queued plan."""
         round_ = self._rounds.get_round(message.round_id)
-        if round_ is None:
+        if round_ is None or round_.job_id != job_id:
             raise ProtocolError(f"round_id={message.round_id} is not active at this hospital")
         match message:
             case Manifests():
