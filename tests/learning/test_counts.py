@@ -87,6 +87,17 @@ def test_any_change_of_a_hospital_is_small_against_the_noise(label_count, privac
     assert np.array_equal(empty, compute_values(model, build_sized_site(1, *[0] * label_count), None))
 
 
+@pytest.mark.parametrize("epsilon", [0.1, 1, 3.5, 8])
+def test_counts_add_up_in_proportion_to_their_charges(epsilon):
+    """Only the lifetime budget limits what many counts reveal of one hospital, so no count may be cheaper than that."""
+    model = create_count(privacy={"epsilon": epsilon})
+    full, empty = (compute_values(model, build_sized_site(900, count), None) for count in (900, 0))
+    contributor = build_contributor(dataset=build_sized_site(900, 900))
+    upload_update(contributor, model)
+    squared_ratio = (np.linalg.norm(full - empty) / encoding.get_noise_deviation(model.progress)) ** 2
+    assert 0 < squared_ratio <= contributor.ledger.get_lifetime_cost() * (1 + 1e-6)
+
+
 def test_intervals_cover_the_number_of_hospitals_with_enough_cases():
     sites = [build_sized_site(90, 20 + index, 90, 0) for index in range(24)]
     rows = []

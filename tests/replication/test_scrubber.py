@@ -92,7 +92,10 @@ async def test_prune_frees_space_at_replica_that_cannot_catch_up(cluster, monkey
     await cluster.assert_no_loss()
 
 
-async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_damaged_segment(cluster):
+@pytest.mark.parametrize(("offset", "archive_suffix"), [(200, "log"), (-2000, "damaged")], ids=["header", "entry"])
+async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_damaged_segment(
+    cluster, offset, archive_suffix
+):
     await cluster.save_rounds(1)
     await cluster.wait_until_healthy()
     restore_disks = [cluster.copy_disk(key) for key in (1, 2)]
@@ -100,7 +103,7 @@ async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_dama
     await cluster.wait_until_healthy()
     await cluster.stop()
     lost_entry, cluster.saved_entries[1:] = cluster.saved_entries[-1], []
-    invert_bytes(sorted((cluster.get_directory(0) / "log").iterdir())[2], -2000, 16)
+    invert_bytes(sorted((cluster.get_directory(0) / "log").iterdir())[2], offset, 16)
     for restore_disk in restore_disks:
         restore_disk()
     cluster.start(1, 2)
@@ -111,7 +114,7 @@ async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_dama
     cluster.start(0)
 
     await cluster.assert_no_loss()
-    [path] = cluster.get_directory(0).glob("replaced/*.damaged")
+    [path] = cluster.get_directory(0).glob(f"replaced/*.{archive_suffix}")
     assert lost_entry.signature in path.read_bytes()
     assert cluster.get_blob_path(0, lost_entry.body.aggregate_digest).exists()
 

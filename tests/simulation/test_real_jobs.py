@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from padsum.learning.privacy.budget import HospitalBudget
 from tests.simulation.loop import ViolationError
 from tests.simulation.real_jobs import JobSimulation
 from tests.support.planting import plant_wrappers, return_constant
 
 BATCH_SIZE = 5
 BUDGET = "learning.privacy.budget.HospitalBudget"
+LEADER_ADMITS_ALL = {"coordinator.admission.Admission._check_budgets": return_constant([])}
 # The expected violation, the kinds of fault, and the wrappers.
 BUGS = {
     "site_charges_a_tenth": (
@@ -33,10 +35,7 @@ BUGS = {
     "admission_ignores_earlier_jobs": (
         "exceeds its limit",
         ("prune",),
-        {
-            f"{BUDGET}.find_shortage": return_constant(None),
-            "coordinator.admission.Admission._check_budgets": return_constant([]),
-        },
+        {f"{BUDGET}.find_shortage": return_constant(None)} | LEADER_ADMITS_ALL,
     ),
     "site_without_the_data_set_subscribes": (
         "cohort",
@@ -69,3 +68,19 @@ def test_planted_bug_is_found(monkeypatch, name):
     with pytest.raises(ViolationError, match=expected_violation):
         for seed in range(10):
             JobSimulation(seed, fault_kinds=fault_kinds).run()
+
+
+def test_hospitals_keep_their_limits_if_the_leader_admits_every_job(monkeypatch):
+    plant_wrappers(monkeypatch, LEADER_ADMITS_ALL)
+    problems, find_shortage = [], HospitalBudget.find_shortage
+
+    def record_shortage(*arguments):
+        problems.append(find_shortage(*arguments))
+        return problems[-1]
+
+    monkeypatch.setattr(HospitalBudget, "find_shortage", record_shortage)
+    for seed in range(10):
+        JobSimulation(seed, fault_kinds=("prune",)).run()
+        if any(problems):
+            return
+    pytest.fail("no hospital has had to refuse a job")
