@@ -38,3 +38,13 @@ nor a peer is asked, so neither bug of the tokens can return.
 A change of leader, and a plan that was lost or declined, still cost the buffer. The fix was not run with real snapshots.
 
 **Tests.** `tests/keys/test_sessions.py`.
+
+## Independent check
+
+A model that had not written the fix found that **within one process no kept key can be used twice,** whatever the leader says: keeping key changes nothing about its removal on first use.
+The leader's count lives as long as its term, and a late draw can only make the numbers disagree.
+
+With a snapshot from between a plan and its draw, there was a gap. A draw counted even if it failed. A resumed run whose oldest key had become too old could fail that draw, keep the newer key that the first run had used, and agree with the leader.
+A draw now counts only if every buffered link has given its pad, so a failed draw also costs the buffer at the next reconnection.
+
+By reading, two runs from such a snapshot can still both succeed with different, overlapping keys, if their clocks or the order of two jobs' draws differ. A device knows no plans, so it cannot refuse the second. The protocol page now says so.

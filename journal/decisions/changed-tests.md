@@ -301,43 +301,45 @@ Judged from the diffs. No test was run, and the figures are the authors'.
 | 7388f23 | 2,000 images: the seeded AUC above 0.72 moves from the cluster test to a strict expected failure | It now averages four seeds of a job that the test builds, instead of one run of the cluster's job | **Looser**, and disclosed. No passing seeded limit stands beside it; only the cluster's unseeded 0.715 and 0.69 guard this workload |
 | bed30af | Retention: 6 seeds, then up to 30 until a blob is deleted | The first 6 always run, and every seed checks the invariants. The count only shows that the test is not vacuous | As strict for safety; looser only in how often a prune must delete a blob |
 
-## Changes for many jobs, still without an independent verdict
+## Changes for many jobs
 
-- protocol/test_log.py: two refusal cases now name the job (a change, not a new job, needs an idle job; a prune has a job_id). The second job is added by an entry.
-- replication/test_scrubber.py (`*gave_up*`): damage offset 2000 -> -2000. It failed once the segment header grew; I inferred, but did not confirm, that 2000 now lies in the header. Assertions unchanged.
-- released/test_privacy_costs.py: one test folds onto an old log with its job, not an empty state.
-- coordinator/test_operator.py (2 tests) and test_job_changes.py (1): moved to test_job_control.py, on a real LeaderTerm. "has replaced job_id" became "job_id has ended", since no job replaces another.
-- cluster/test_jobs.py: deleted the assertion that a second start is refused.
-- coordinator/test_archive.py: the regex spans lines. operations/test_jobs.py, learning/test_job_updates.py, simulation/{machines,patches,test_old_disks}.py: doubles follow the new interfaces.
-- hospital/test_decisions.py (3 assertions): a refused or unapproved job now stays so while the site is paused, because a paused job still gets models.
-- hospital/test_stored_models.py: the helper removes the earlier job, since a new one no longer replaces it.
-- protocol/test_releases.py: the quorum of 40 sites with T=1 is 23 instead of 21 (stricter). cluster/test_feature_statistic.py: the key has no data set.
-- learning/privacy/test_readiness.py, protocol/test_outages.py, protocol/hospital/test_updates.py: same durations and expected values; the padding moved from Updates to JobRunner.
-- learning/{test_contributor,test_feedback,privacy/test_budget}.py: compare the spent cost instead of the remaining one, which now counts reservations.
-- cluster/test_broken_hospital.py: the send double passes on the new `stream` argument.
-- tests/scheduling/test_scheduler.py::test_first_lost_round_is_retried_at_once...: the stock report comes 1 microsecond after the loss instead of at the same time. Reports are now invalidated per job by time, not for all jobs by call order. Assertions unchanged.
-- tests/protocol/test_lateness.py::test_uneven_rounds_that_fill_their_intervals_are_never_late: periods 10.2, 15, 4.8 instead of 10.2, 15, 5.5. The old ones take 30.7 s per three intervals, so on the fixed grid they really miss intervals. LatenessMonitor takes an IntervalGrid.
-- test_link.py::test_pad_accumulates_over_sessions_... (expected failure) moved to test_sessions.py, through the key client, which now decides whether a session destroys key.
-- The marks of two expected failures are removed, with unchanged bodies: test_shard_that_is_much_slower_..., test_reply_of_an_overloaded_server_...
-- test_server_that_replies_long_after_each_timeout_... scales MAX_PROBE_TIMEOUT_S in place of the deleted LATE_REPLY_TIMEOUT_S. simulation/key_faults.py uses that constant too (still 6 s).
-- test_recovery_property.py: the planted stall "device_with_a_status_but_no_key_is_awaited" disables the capacity test through its new argument `is_short`.
-- test_key_relay.py expects demands in place of one pad size. test_reported_stock_covers_... takes its interval from the relay. test_federation.py compares the device in place of the deleted get_peer_sae_id (covered in test_sae_ids.py).
-- released/test_rosters.py: the new field sae_names has its default, and an old signature must not cover it.
-- coordinator/test_job_changes.py: rewritten on a real log, same cases; the unconfirmed-entry test moved there from test_operator.py.
-- coordinator/test_archive.py: the bisection test became a lookup test (bisection is deleted). benchmarks/long_log.py lost "find round 777".
-- cluster/test_retention.py, test_damaged_backup.py: version_digest replaces archived_digest (a finished job ends in a checkpoint). The latter stops instead of pausing (a pause stores no model), and selects the last job's prune.
-- cluster/test_recovery.py, replication/test_backup.py, operations/test_recovery_loss.py: messages name the job; a discarded job keeps its name.
-- replication/test_pruning.py, simulation/test_retention.py, released/test_privacy_costs.py, coordinator/test_model_loss.py: new signatures only.
-- tests/launcher/test_demo_training.py: the double supplies the job's status through `list_jobs`; same assertions.
-- simulation/test_commit_in_flight.py: `test_running_hospital_refuses_the_older_version` is deleted, and is now the case `running` of `test_deposed_leader_offers_no_version`. A leader of an earlier term must fence, so it offers nothing. The refusal itself stays tested in test_lying_coordinator.py and test_concurrent_jobs.py.
-- simulation/checker.py: a JobAccepted is compared with its own job's saved rounds; the fence is also checked on SessionAccepted, against all jobs.
-- simulation/test_planted_bugs.py: `offer_the_checkpoint` and `skip_confirmation` are planted at the new functions.
-- cluster/test_recovery.py (lost job): hospital-0 now also gets the stopped job 1, since recently ended jobs are served.
-- protocol/leader/test_machine.py: the limit of 4 per poll counts snapshots instead of acceptances; the leader now has a job.
-- protocol/leader/test_health.py: the search tests and the common-cause test use JobHealth.
-- cluster/test_lying_coordinator.py: after an old model, the digest is read from the new Subscribe instead of a new Hello.
-- hospital/test_stored_models.py: the same three cases, by status instead of two flags. All other edits follow the new constructors.
-- hospital/test_daemon.py: a refusal during an upload expects a Decline instead of a closed connection.
-- simulation/checker.py unpacks symbols before it looks for an unmasked payload.
-- transport/test_framing.py refuses the second START in a slot instead of the third. test_connection.py checks `has_backlog`.
-- cluster/test_spent_budget.py follows the recovery's wording per job.
+A model that had written none of the changes compared the assertions, marks and constants of each test function of 4553f9af with those of 9e75123f, and read the changes to the simulation's checker.
+Renames, signatures and message texts are omitted. A row with a result was run; the others were read.
+
+### Less strict, and restored
+
+| Change | Evidence | Verdict and action |
+|---|---|---|
+| `test_scrubber.py`: the damage moved from offset 2000 to -2000 | The segment's header has grown to 2,293 bytes. With damage there, the replica joins and archives the entries as `.log` instead of `.damaged` | Hid no failure, but dropped a case without knowing its outcome. A header and an entry are now both damaged in turn, and each must keep the lost entry |
+| `test_real_jobs.py`: the admission bug is planted at the leader too | The leader's own check hid the planted bug, so it could also hide a real one at the hospitals | Needed, but **covered less.** A new test removes only the leader's check; a hospital must refuse, and no limit be exceeded |
+
+### Weaker by design
+
+| Change | Verdict |
+|---|---|
+| `test_lateness.py`: periods of 10.2, 15 and 4.8 s instead of 10.2, 15 and 5.5 | Old test obsolete. Its rounds miss one of 44 intervals of the [fixed grid](late-jobs.md), and 51 of its 602 verdicts are now late. The monitor is stricter, and the test's long rounds are unchanged |
+| The simulation's P4 and its fences compare versions per job | That is the promise. A session's fence still covers all jobs, and jobs that share key, sums or cohorts are new violations |
+| A moved leader need only answer, instead of lead | It now hands over. Rounds must still continue |
+| Two restarted voters of three elect no leader without hospitals (`test_old_disks.py`, and a restart without one replica) | **Less available,** for [a changing number of replicas](three-or-five-coordinators.md), and documented. No operator is answered, as before; two tests now need hospitals for their leader |
+| `test_damaged_backup.py` stops the job instead of pausing it | A pause stores no model any more, so the old case has no file to damage |
+
+### Obsolete, or as strict
+
+| Change | Verdict |
+|---|---|
+| `remaining_training_weight < 0.5` removed | Obsolete. It was the precondition of a test about resuming a recovered job, and a recovery now ends the job. The property had no other reader |
+| A second `job start` is no longer refused; no job replaces another; a discarded job keeps its name; ended jobs are still served | Obsolete. A request for an ended job is still refused |
+| The archive's bisection test became one of a lookup | Obsolete: the bisection is deleted |
+| `test_running_hospital_refuses_the_older_version` deleted | Stricter: the deposed leader must offer no version, also to a running hospital. `test_lying_coordinator.py` still tests the refusal |
+| A refusal or a missing approval stays visible during a pause | Stricter: both withhold the models, and two of the three tests also assert the pause |
+| Tests of probes, encodings and feedback compare the spent cost instead of the remaining one | As strict: the remaining one now includes the reservation, and would not change with a charge |
+| The padding of readiness is tested at the job's runner, in virtual time | As strict: same durations and expected values, and the update reaches the protocol only afterwards |
+| The checker looks for zeros in a payload's symbols instead of its packed bytes | Old check wrong for primes just above a power of 2; the length of the run is unchanged |
+| A quorum of 23 instead of 21; a second `START` in a slot is refused instead of a third | Stricter |
+| Three expected failures about slow key servers and reconnecting sites now pass | Two bodies are unchanged. The third goes through the key client, which now makes the decision |
+| The limit of 4 per poll counts snapshots instead of acceptances | As strict for large transfers, which are its purpose |
+| `test_job_changes.py` on a real log; `test_log.py` names the job; rosters of earlier releases have the new fields' defaults | As strict or stricter. A refused return to another model must leave the job running |
+| A stock report 1 microsecond after a loss | As strict: reports are now ordered by time, and the assertions are unchanged |
+| `Unsubscribe` instead of a status for a revoked job; `Decline` instead of a closed connection; a renewal without publishing; a released model's version instead of its flag; the planted stall's new argument | As strict, judged only from their authors' descriptions. They follow new interfaces |
+
+Of the 33 numeric limits that the tests have lost or changed since ac01ed3, 32 were already gone at 4553f9af, where the earlier verdicts end. The other is the bisection's.

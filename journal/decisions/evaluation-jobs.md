@@ -38,3 +38,9 @@ The price: four evaluation jobs, which cost as much as one training job, have fo
 
 `python -m benchmarks.evaluation_coverage`, 40 jobs per case with one label, so with standard errors of 0.035. Scores that a shift has moved by -3 to +1 deviations left the AUC's coverage at 0.93 to 0.95,
 and that of the sensitivities and specificities at 0.97 to 1. The AUPRC covered only 0.82 to 0.86, as it did for training jobs on this cohort, which led to [a fix](../bugs/intervals-covered-too-little.md#scores-that-saturate).
+
+## Independent check
+
+A model that had written none of this compared the charges with the code. **They hold.** The patient's sensitivity of 1 holds for any W, so the gain needs no new proof. With `include_train`, train patients are read only by the test round,
+whose charge bounds their cost; validation patients only by the first. A job with hospital-level statistics has one round in its signed settings, so no forged progress gives it a second split's budget.
+Both rely on a job keeping its kind, which [hospitals did not enforce](patient-budgets.md#independent-check) and now do.

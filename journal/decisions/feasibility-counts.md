@@ -36,7 +36,7 @@ The training figures are from [whitened-head.md](whitened-head.md#case-mix).
 | `0.02,0.3,0.3`, the commonest label | 0.17 | 0.29 |
 
 That compares job with job. Four pairs of counts cost as much as one pair of training jobs, and gave 0.34 for `0.01` and 0.15 for 14 labels (`--pair-count 4 --split-count 10`).
-So with one label, a site's lifetime budget spent on counts of it alone reveals more than the same budget spent on correct training jobs, though less than lying coordinators get from one (0.43).
+So with one label, a site's lifetime budget spent on counts of it alone reveals more than the same budget spent on correct training jobs. Lying coordinators get 0.43 from one training job.
 
 ## Totals
 
@@ -46,3 +46,21 @@ One patient still moves only one of them. The decoder stops after the first segm
 and at most about a tenth of a large total. A site counts for at most 2.8 million patients.
 
 At first the answers kept their short rise under `"off"`, and with half of the norm they were noisier than by default: a cluster of 12 reported 5 (0 to 11) for a true 12. They now rise over a tenth of `min_cases`, up to 10 cases.
+
+## Independent check
+
+A model that had written none of this derived the sensitivities and charges again. **They hold, and one count reveals less than one training job. Per unit of budget, counts reveal more.**
+
+- A patient moves the answers by 1, or under `"off"` the answers and the totals by sqrt(1/2) each. The constant depends on no record, also if nobody is selected.
+- With its repeats a count costs at most 7/9 of its budget, which gives a hospital an epsilon of 3.03 with one label and 6.52 with 14. With 64 labels it is 10.3.
+- Neither a lower epsilon nor raising it between attempts makes an answer cheaper: a hospital's squared shift over the noise is at most sqrt(L) times its charge.
+- A count spends 0.45, a default training job about 2.3, and the default lifetime limit is 23.8. So a site joins 52 counts.
+
+The table has the [correlation](#what-it-reveals) for several pairs of counts, with the real answers and the real deviation (1.65) of 4 splits, and 200 draws of the noise each. The threshold is fixed; a search over it would reveal more.
+
+| Source | 1 pair | 5 pairs | 10 | 25 |
+|---|---|---|---|---|
+| `0.02` | 0.12 | 0.27 | 0.34 | 0.44 |
+| `0.3` | 0.13 | 0.29 | 0.36 | 0.47 |
+
+This file had said that a lifetime of counts reveals less than lying coordinators get from one training job. It reveals as much or more. That needs an operator who signs 50 counts against one site, so the design stays, and the privacy page has the figure.

@@ -90,3 +90,11 @@ in each block expose garbage.
 
 LAPACK's bits differ between CPUs, and the training step needs the directions inside the hashed model. `eigenpairs.py` uses only elementwise operations: 0.2 s once, at
 384 features. Its digests were equal under three OpenBLAS kernels, on one x86 machine.
+
+## Independent check of the quorum for cohorts
+
+A model that had written none of it derived `protocol/releases.py` again. **It holds.** Of a list, at least (N + T + 5) / 2 - T honest sites have confirmed it, and at most (N - T - 5) / 2 others are on it, which is the margin of 5.
+A site that has confirmed list k has a weight of at least |c_k| less the |c_j| of its other lists, and adding that up gives the bound for any combination.
+
+In the code, a holder counts only listed sites' MACs on its own list's digest. It cannot check `site_count`, but it subtracts an honest pad only under a plan whose contributor has. A listed site sends its MACs only after the record is durable,
+and one lock orders that against its next upload. One charge covers all of a job's attempts only while its cohort and statistic key stay the same, which [hospitals now enforce](patient-budgets.md#independent-check).

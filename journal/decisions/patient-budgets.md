@@ -57,3 +57,25 @@ Eight fail if the ledger ignores the logged selections, and 22 if a cost without
 
 With the default limit, 12 real sites of 300 patients ran ten jobs of 14 rounds, which spent epsilon 7.08 each, and the eleventh was refused at a lifetime epsilon of 31.06. The running sites then imported 100 of those patients and 400 new ones.
 The next job left out 100 and finished, the lifetime epsilon stayed 31.06, and `padsum verify` found no violation.
+
+## Independent check
+
+A model that had written none of this derived the five steps again, and compared each with the code. **The argument holds, after one fix.**
+
+**A premise was not enforced.** A job costs a patient its most expensive split, which assumes that all revisions read the same patients for a split. Only the signer and the leader checked that.
+A hospital accepted a signed revision that turned a training job into a count. That reads the train patients again and charges the test split, so they could bear 1.8 budgets where the ledger showed one.
+`include_train`, another cohort or another statistic key did the like. It needed an operator with a modified client, or one who confirms forged settings of a job that the leader calls unsigned; but the lifetime limit is the site's own.
+An account now stores a digest of those settings, and the site refuses a revision with another (`tests/learning/privacy/test_revisions.py`). Charging every split that a round reads would have covered the count, but not the statistic's single charge.
+
+| Attempt, by reading | Why it fails |
+|---|---|
+| Raise epsilon, so that p is left out, and lower it again to use the first selection | The job's spent cost stays, so no upload under that selection gets beyond its budget |
+| Hashes under two secrets, or an import without stable IDs beside one with them | Each admission counts all jobs that it cannot trace |
+| Two admissions at once; a restoration during one | They share a lock; the count of restorations is read first, and checked again at the upload |
+| An update, unsent blocks or cached contrasts from an earlier selection | Each names its selection |
+| The log keeps only a job's last 16 selections | A ledger that has made those has had a session since the earlier ones, unless two copies ran at once |
+| The leader logs a later selection than the upload's | A ledger that has the later one has the earlier one too |
+| A left-out row on which a module fails | Its weight is 0, also in the count of failures |
+| The report, the refusal or the audit log depends on a selection | They read only committed costs and import revisions |
+
+Not covered: a left-out row still runs through a module, so one that makes it hang or exit fails that site's whole round, as a selected row would.

@@ -90,3 +90,23 @@ promises. The tests of a commit in flight, an inherited exclusion and a lying co
   in 0.1, and now 56 of `reference`, 56 of `real_training`, 23 of `silent_dropouts`, 31 of `wan` and 25 of `crashes`. Their draw,
   phases and durations and the synthetic trainer are unchanged. Synthetic and real updates both had a median prime of 59, at
   168 KB and 164 KB of key per update. `faulty_hospitals` corrupts only finished payloads, so it does not exercise finding 3.
+
+## Second check: concurrent jobs, cohorts and the replay window
+
+A model that had written none of these compared steps 1 and 3 of the proof with `protocol/hospital`. **P1, P2 and P6 hold.** One gap was closed, from which no leak was found. Step 2 is unchanged, and was not derived again.
+
+**A round could be used by two threads.** Step 3 assumes that a plan's inputs are handled in order, and the code orders them per job. While job A was calculating, a lying leader could queue a plan for A with an `Unmask`,
+and then open job B's round under the same ID. A's queue later ran that `Unmask` on B's round, beside B's own calculation, which zeroes the pads. By reading, the slower thread would have raised `KeyError` before sending a response with missing pads.
+A message now reaches only a round of the job in whose queue it was (`test_message_in_one_jobs_queue_cannot_reach_the_round_of_another_job`).
+
+| Attempt, by reading | Why it fails |
+|---|---|
+| One plan twice, after its round or job was removed, or in a new session | The window belongs to the process, and is marked before any update is taken |
+| One round ID in two jobs; a very high ID to clear the window | The second is refused; all IDs that leave the window are refused too |
+| A holder without the model gets other thresholds or another layout | It checks its own policy, and every MAC names the plan hash |
+| A contributor without a model or subscription | It declines, authenticates no manifest, and cannot be listed |
+| Hospitals outside the cohort fill a list up to `min_participants` | Each honest contributor checks all contributors against the signed cohort, and a holder accepts parts only from those |
+| A round ends during its calculation | Its pads are zeroed afterwards, and nothing is sent |
+| Device key twice, through repeated, reflected or renumbered offers | A key leaves its buffer on first use, and enters one only from the device, past the record of IDs |
+
+[Key that is kept over a reconnection](../bugs/reconnecting-site.md#independent-check) had one gap with memory snapshots.

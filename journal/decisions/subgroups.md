@@ -47,3 +47,11 @@ A sex of 0 and 1 is never guessed. Ages above 90 are stored as 90.
 
 A site whose import has no value of a requested attribute refuses the job, as one with other labels does. Sending zeros instead would spend half of the test's budget on groups that may be empty everywhere.
 The refusal shows that none of the site's images has the value.
+
+## Independent check
+
+A model that had written none of this derived the bound again. **The sensitivity and the hospital's norm hold.** A value moves at a rate of at most 1 in its group's mass for any weight limit, so W / sqrt(G) needs no new proof.
+The squared column weights add up to 1, the attributes and labels share one half, and the secret factors only shrink rows. The groups add no round, noise or charge.
+
+Two decisions depend on records without noise. If only one patient has a value of an attribute, that patient decides whether the site refuses. And one patient can take a column over the share of unreadable values at which the import drops it.
+Both follow from the import, which the proof does not cover, but the privacy page did not say so. It does now.
