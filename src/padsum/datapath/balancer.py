@@ -97,6 +97,9 @@ class Balancer:
             return self._aggregator_count > 0
         return True if has_aggregator_nodes or hospital_count >= LARGE_ROSTER_SIZE else self.is_upload_bound
 
+    def spares_leader(self, hospital_count: int) -> bool:
+        return self.is_cpu_bound or hospital_count >= LARGE_ROSTER_SIZE
+
     def place_hospital(self, hospital_id: int, usable_names: Collection[str], hospital_count: int) -> str:
         """Choose for a hospital that has reported no routes yet, assuming that it reaches all aggregators."""
         names, loads = self._count_loads(usable_names, hospital_count)
@@ -139,8 +142,7 @@ class Balancer:
         loads = Counter(self.names.values())
         # A follower also receives the masked sum and the aggregate. In a large roster, the leader's CPU is the limit.
         loads.update(dict.fromkeys((name for name in names if name.startswith("coordinator")), REPLICATION_LOAD))
-        spares_leader = self.is_cpu_bound or hospital_count >= LARGE_ROSTER_SIZE
-        loads[self._own_name] += hospital_count if spares_leader else len(names) - 1
+        loads[self._own_name] += hospital_count if self.spares_leader(hospital_count) else len(names) - 1
         return names, loads
 
     def _get_relay_cost(self, link_round_trips_s: Mapping[str, float]) -> float:

@@ -56,7 +56,7 @@ class SessionMigrations:
         """Hospitals leave an unusable aggregator at once, and follow a change of the mode too."""
         if self._moving_ids:
             return
-        mode = is_load_balanced, bool(is_load_balanced) and self._balancer.is_cpu_bound
+        mode = is_load_balanced, bool(is_load_balanced) and self._balancer.spares_leader(hospital_count)
         is_urgent = mode != self._mode
         if is_urgent or usable_names != self._usable_names or (self.is_outdated and now >= self._next_plan_at):
             self.targets = self._balancer.plan_moves(usable_names, is_load_balanced, hospital_count)

@@ -12,9 +12,9 @@ from padsum.protocol.log import Entry, LogState
 from padsum.protocol.messages import JobRemoved, ModelSnapshot, SessionAccepted, Subscribe, compute_costs_digest
 
 # A restarted hospital is sent whole models and the costs of all jobs. Hundreds in one poll would delay the heartbeats.
-MAX_TRANSFERS_PER_POLL = 4
+MAX_TRANSFERS_PER_POLL = 16
 # The other answers are short.
-MAX_ANSWERS_PER_POLL = 256
+MAX_ANSWERS_PER_POLL = 1024
 
 
 class Acceptor:
