@@ -31,7 +31,7 @@ def test_invalid_new_bundle_is_reported_once_and_started_when_it_is_valid(tmp_pa
         assert cluster.is_running("hospital-10")
 
 
-def test_node_that_refuses_its_configuration_is_not_restarted(tmp_path, monkeypatch):
+def test_node_that_refuses_its_configuration_is_restarted_only_with_another(tmp_path, monkeypatch):
     monkeypatch.setattr("padsum.launcher.supervisor.RESTART_DELAY_S", 0)
     with create_cluster(tmp_path, "print('error: wrong key'); raise SystemExit(2)") as cluster:
         cluster.start(["hospital-0"])
@@ -44,3 +44,9 @@ def test_node_that_refuses_its_configuration_is_not_restarted(tmp_path, monkeypa
 
         assert reports == ["hospital-0 refused its configuration and stays down: error: wrong key"]
         assert cluster.nodes["hospital-0"].exit_code == 2
+
+        # This is how the bundle of a retired coordinator is used again.
+        config_path = tmp_path / "hospital-0" / "node.toml"
+        config_path.write_text(config_path.read_text() + "\n")
+        supervisor.restart_exited_nodes()
+        assert reports[1:] == ["Starting hospital-0, whose node.toml has changed."]

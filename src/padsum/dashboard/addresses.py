@@ -48,16 +48,16 @@ class DashboardDirectory:
 
     def list_locations(self) -> list[DashboardLocation]:
         self._is_requested.set()
-        return [location for _, location in sorted(self._locations.items())]
+        member_ids = {self._own_location.coordinator_id, *self._peers}
+        return [location for key, location in sorted(self._locations.items()) if key in member_ids]
 
     async def run(self) -> None:
         while True:
             await self._is_requested.wait()
             self._is_requested.clear()
-            await asyncio.gather(*map(self._fetch_location, self._peers))
+            await asyncio.gather(*map(self._fetch_location, self._peers, self._peers.values()))
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
-    async def _fetch_location(self, peer_id: int) -> None:
+    async def _fetch_location(self, peer_id: int, client: RpcClient) -> None:
         with contextlib.suppress(PadsumError):
-            request = GetDashboardLocation()
-            self._locations[peer_id] = await self._peers[peer_id].call(request, DashboardLocation, PEER_TIMEOUT_S)
+            self._locations[peer_id] = await client.call(GetDashboardLocation(), DashboardLocation, PEER_TIMEOUT_S)

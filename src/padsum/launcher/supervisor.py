@@ -1,9 +1,11 @@
 """Restarts the nodes of a local cluster, as systemd does in a deployment."""
 
+import contextlib
 import signal
 import time
 from collections.abc import Callable
 
+from padsum.config.nodes import CONFIG_FILE_NAME
 from padsum.errors import PadsumError
 from padsum.launcher.cluster import LocalCluster, list_daemon_names
 
@@ -24,16 +26,22 @@ class Supervisor:
         self._cluster = cluster
         self._report = report
         self._restart_times: dict[str, float] = {}
-        self._misconfigured_names: set[str] = set()
+        # By node: the node.toml that it has refused.
+        self._refused_configs: dict[str, bytes | None] = {}
         self._start_errors: dict[str, str] = {}
 
     def restart_exited_nodes(self) -> None:
-        """Restart each node RESTART_DELAY_S after its exit, unless it has refused its configuration."""
+        """Restart each node RESTART_DELAY_S after its exit, unless it has refused its present configuration."""
         for name, node in self._cluster.nodes.items():
-            if node.is_running or name in self._misconfigured_names:
+            if node.is_running:
                 continue
-            if node.exit_code == CONFIG_ERROR_EXIT_CODE:
-                self._misconfigured_names.add(name)
+            if name in self._refused_configs:
+                if self._read_config(name) != self._refused_configs[name]:
+                    del self._refused_configs[name]
+                    self._report(f"Starting {name}, whose {CONFIG_FILE_NAME} has changed.")
+                    node.start()
+            elif node.exit_code == CONFIG_ERROR_EXIT_CODE:
+                self._refused_configs[name] = self._read_config(name)
                 self._report(f"{name} refused its configuration and stays down: {node.read_log_tail(1)}")
             elif name not in self._restart_times:
                 self._restart_times[name] = time.monotonic() + RESTART_DELAY_S
@@ -55,3 +63,8 @@ class Supervisor:
                     self._report(f"{name} cannot start: {error}")
             else:
                 self._report(f"Started {name}.")
+
+    def _read_config(self, name: str) -> bytes | None:
+        with contextlib.suppress(OSError):
+            return (self._cluster.directory / name / CONFIG_FILE_NAME).read_bytes()
+        return None
