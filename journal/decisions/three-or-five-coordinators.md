@@ -44,6 +44,17 @@ The search ran on the real machines, with five replicas, after any one fault at 
 
 Five planted bugs, each without one of the rules above, lose a commit in it.
 
+A one-off script then ran six cycles of growing and shrinking on a real cluster of 12 hospitals with a round every 0.5 s. It killed 8 of the 12 commands at a random time and repeated them.
+It also crashed, paused or rolled back a coordinator during each change, and gave two of five old or empty disks. In three cycles, 0 and 1 started alone from when 2 was excluded, and formed no generation.
+None of 558 saved rounds was lost, and `padsum verify` found no violation. With an almost empty log, five voted 4.3 s after the start of 3 and 4, and the shrinking command took 2.6 to 7.2 s.
+
+Found on the way:
+
+- The leader remembered that it had cleaned etcd for three replicas, and so skipped that after a growth and a shrinking in one term.
+- `padsum verify` took one majority for all rounds, from whichever `node.toml` it read last. It now follows the log.
+- A merge with an old copy of the authority kept only the coordinators that both rosters list, which would have dropped 3 and 4.
+- A backup of five, restored on the remaining three, waits for `padsum recover`. Three restored disks of five cannot prove a log complete, so that stays.
+
 ## etcd
 
 Its guide to runtime reconfiguration (etcd.io, v3.4 and current) says that a change needs a working majority, that members change one at a time, and that removing the leader is safe but costs an election.

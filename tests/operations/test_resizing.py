@@ -54,6 +54,8 @@ def test_nodes_follow_repeated_changes_from_any_earlier_roster(directory):
         for _ in range(2):
             shrink(authority)
         rosters.append(signed := authority.read_roster())
+        assert config.load_dashboard_token() == authority.dashboard_token
+        (config.bundle_directory / "dashboard.token").write_text("a token that has been changed since")
         retired_configs.append(config)
         assert config.is_revoked(signed.roster)
         assert get_coordinator_addresses(config, signed.roster) == hospital.coordinator_addresses

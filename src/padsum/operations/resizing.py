@@ -11,6 +11,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.federation import COORDINATOR_COUNTS, CoordinatorSpec, Federation
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
+    DASHBOARD_TOKEN_FILE_NAME,
     SIGNED_JOB_FILE_NAME,
     NodeConfig,
     OperatorConfig,
@@ -25,10 +26,9 @@ from padsum.operations.bundles import build_node_config, write_bundle
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, describe_problem, find_leader_status
 from padsum.operations.membership import create_unrevoked_keys, describe_key, revoke_member
 from padsum.operations.ports import PortAllocator
-from padsum.operations.replacement import apply_move
 from padsum.operations.transaction import Transaction
 from padsum.protocol.roster import Member, Roster
-from padsum.storage import path_exists, read_if_exists
+from padsum.storage import read_if_exists
 from padsum.transport.tls import Identity
 
 MIN_COUNT, MAX_COUNT = COORDINATOR_COUNTS
@@ -75,11 +75,10 @@ def request_five_coordinators(authority: Authority, specs: Sequence[CoordinatorS
         configs = [build_node_config(authority, signed_roster, identity) for identity in OPTIONAL_IDENTITIES]
         for config, item in zip(configs, keys, strict=True):
             write_bundle(transaction, authority, config, item)
-            if path_exists(path := config.bundle_directory / CONFIG_FILE_NAME):
-                # The bundle of a retired coordinator keeps its settings.
-                transaction.write_file(
-                    path, encode_node_config(apply_move(load_node_config(path.parent, NodeConfig), config))
-                )
+            # `write_bundle` would keep these two of a retired coordinator, although both may be outdated.
+            transaction.write_file(config.bundle_directory / CONFIG_FILE_NAME, encode_node_config(config))
+            token = authority.dashboard_token.encode()
+            transaction.write_file(config.bundle_directory / DASHBOARD_TOKEN_FILE_NAME, token)
             if signed_job := read_if_exists(authority.directory.parent / "coordinator-0" / SIGNED_JOB_FILE_NAME):
                 transaction.write_file(config.bundle_directory / SIGNED_JOB_FILE_NAME, signed_job)
         _write_dashboard_addresses(transaction, authority)
