@@ -20,6 +20,7 @@ from padsum.protocol.messages import (
     BlobPart,
     Hello,
     JobAccepted,
+    JobOffer,
     ModelSnapshot,
     Subscribe,
     decode_coordinator_message,
@@ -92,6 +93,13 @@ def receive_frames(receiver, frames):
 @pytest.fixture
 def relay():
     return Relay(Script().leader)
+
+
+@pytest.mark.parametrize(("value_count", "expected_bytes"), [(150_000, 0), (86_000_000, 86_000_000)])
+def test_timeouts_grow_before_the_first_snapshot_of_a_large_job(relay, monkeypatch, value_count, expected_bytes):
+    monkeypatch.setattr(type(model := relay.leader.jobs["0"].model), "task", replace(model.task, length=value_count))
+    relay.dispatcher.send_message([0], JobOffer("0", b"", "running"), "0")
+    assert relay.aggregator.max_upload_bytes == expected_bytes
 
 
 def test_leader_refuses_a_revoked_key_that_an_aggregator_with_an_older_roster_relays(relay):

@@ -80,8 +80,6 @@ class Checker:
         self.first_kept_round_id = 0
         # By machine name, so a second copy of a hospital has its own, and then by job ID.
         self.shown_round_ids = defaultdict(Counter)
-        # By machine name and job ID: the digest of the last version that it has shown or adopted.
-        self.latest_digests = {}
         self._timeline, self._keys, self._replica_disks = timeline, keys, replica_disks
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
@@ -143,7 +141,6 @@ class Checker:
         is_changed = not is_shown and (round_id, model_digest) in self.changed_versions
         is_consistent = is_changed or self._model_digests[round_id].setdefault(job_id, model_digest) == model_digest
         self.require(is_consistent, "P4", f"{name} has another model for round_id={round_id}")
-        self.latest_digests[name, job_id] = model_digest
         if is_shown:
             is_saved = round_id in self._ever_saved_round_ids and self.rounds[round_id].job_id == job_id
             self.require(is_saved, "P3", f"{name} shows round_id={round_id}, which is not saved")

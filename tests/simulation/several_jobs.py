@@ -7,10 +7,12 @@ import msgspec
 
 from padsum.coordinator.models import summarize_job
 from padsum.errors import PadsumError
+from padsum.hospital.state import read_state
 from padsum.masking import task
 from padsum.protocol.log import JobChanged, JobSchedule, JobScheduled
 from tests.protocol.jobs import JobModel
 from tests.simulation.checker import Cohort
+from tests.simulation.disk import DiskPath
 from tests.simulation.faults import commit_model
 from tests.simulation.federation import Simulation
 from tests.simulation.learning import Contributor
@@ -71,11 +73,13 @@ class SeveralJobsSimulation(Simulation):
             if job.is_active:
                 idle_ids[job_id] = super()._find_idle_ids(leader, repaired_at, job_id)
             elif digest := job.version.digest:
-                digests = self.checker.latest_digests
-                idle_ids[job_id] = [
-                    key for key in job.included_round_ids if digests.get((f"hospital-{key}", job_id)) != digest
-                ]
+                idle_ids[job_id] = [key for key in job.included_round_ids if self._read_digest(key, job_id) != digest]
         return {job_id: ids for job_id, ids in idle_ids.items() if ids}
+
+    def _read_digest(self, hospital_id, job_id):
+        """A version that arrives on a full disk is never shown, but is stored with the next write."""
+        version = read_state(DiskPath(self.hospitals[hospital_id].process, "data")).versions.get(job_id)
+        return version and version.digest
 
     def _run_operator(self):
         """After the faults, it only resumes jobs and starts endless ones."""

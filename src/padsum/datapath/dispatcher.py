@@ -20,6 +20,7 @@ from padsum.datapath.migrations import SessionMigrations
 from padsum.datapath.resumption import MessageAssembler
 from padsum.datapath.silence import SilenceMeter
 from padsum.datapath.status import AggregatorStatus
+from padsum.masking.task import MIN_THREADED_VALUE_COUNT
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.leader.machine import Leader
@@ -31,6 +32,7 @@ from padsum.protocol.messages import (
     Hello,
     HospitalMessage,
     JobAccepted,
+    JobOffer,
     Redirect,
     RouteReport,
     SessionAccepted,
@@ -120,6 +122,7 @@ class Dispatcher:
         self._sessions: dict[int, _Session] = {}
         self._checked_roster = leader.sessions.roster
         self._silences_s: dict[int, float] = {}
+        self._ticked_at = now
         self._quarantined_until: dict[str, float] = {}
         # By the ID of a round that collects uploads: when each one arrived.
         self._upload_times: dict[int, dict[int, float]] = {}
@@ -190,7 +193,7 @@ class Dispatcher:
             for connection_id in hospital_ids if link_silence_s else hospital_ids.keys() & traffic.silences_s.keys():
                 silences_s[hospital_ids[connection_id]] = max(traffic.silences_s.get(connection_id, 0), link_silence_s)
             sending_ids.update(hospital_ids[key] for key in traffic.sending_ids if key in hospital_ids)
-        self._silences_s = silences_s
+        self._silences_s, self._ticked_at = silences_s, now
         self._release_idle_jobs()
         leader.handle_traffic(silences_s, sending_ids, now)
         for hospital_id in [key for key in leader.traffic.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
@@ -229,6 +232,8 @@ class Dispatcher:
         """Each aggregator gets the message once. Hospitals without a session get nothing."""
         if isinstance(message, Open) and message.plan.round_id not in self._upload_times:
             self._start_round(message.plan.round_id)
+        elif isinstance(message, JobOffer):
+            self._expect_snapshots(message.job_id)
         sessions = [self._sessions[key] for key in hospital_ids if key in self._sessions]
         if not sessions:
             return
@@ -397,6 +402,17 @@ class Dispatcher:
     def _raise_upload_limit(self, round_: LeaderRound) -> None:
         limits_bytes, job_id = self._upload_limits_bytes, round_.plan.job_id
         limits_bytes[job_id] = max(limits_bytes.get(job_id, 0), get_max_message_bytes(round_.scheme))
+
+    def _expect_snapshots(self, job_id: str) -> None:
+        """Encoding a large one stalls this process as its rounds will, so the links' timeouts must grow before that."""
+        job = self._leader.get_job(job_id)
+        if job.history is None or not self._leader.state.get_job(job_id).is_active:
+            return
+        size_bytes = job.model.task.length  # An upload has about a byte per value.
+        if size_bytes >= MIN_THREADED_VALUE_COUNT and size_bytes > self._upload_limits_bytes.get(job_id, 0):
+            self._upload_limits_bytes[job_id] = size_bytes
+            for attachment in self._attachments.values():
+                self._update_aggregator(attachment, self._ticked_at)
 
     def _release_idle_jobs(self) -> None:
         for job_id, cache in self._blob_caches.items():
