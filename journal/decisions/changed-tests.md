@@ -303,7 +303,7 @@ Judged from the diffs. No test was run, and the figures are the authors'.
 
 ## Changes for many jobs
 
-A model that had written none of the changes compared the assertions, marks and constants of each test function of 4553f9af with those of 9e75123f, and read the changes to the simulation's checker.
+A model that had written none of the changes compared the assertions, marks and constants of each test function of 4553f9af with those of 2481916d, and read the changes to the simulation's checker.
 Renames, signatures and message texts are omitted. A row with a result was run; the others were read.
 
 ### Less strict, and restored
@@ -312,6 +312,7 @@ Renames, signatures and message texts are omitted. A row with a result was run; 
 |---|---|---|
 | `test_scrubber.py`: the damage moved from offset 2000 to -2000 | The segment's header has grown to 2,293 bytes. With damage there, the replica joins and archives the entries as `.log` instead of `.damaged` | Hid no failure, but dropped a case without knowing its outcome. A header and an entry are now both damaged in turn, and each must keep the lost entry |
 | `test_real_jobs.py`: the admission bug is planted at the leader too | The leader's own check hid the planted bug, so it could also hide a real one at the hospitals | Needed, but **covered less.** A new test removes only the leader's check; a hospital must refuse, and no limit be exceeded |
+| `test_read_faults.py`: a scripted read error instead of a search of 30 seeds | None of 50 further seeds finds the planted bug either; three crash on it. With the faulty path drawn from the log's files, 7 of 150 find it | A script does not test the search. Restored beside it, with those paths. **The unguided search rarely reaches this bug** |
 
 ### Weaker by design
 
@@ -339,7 +340,10 @@ Renames, signatures and message texts are omitted. A row with a result was run; 
 | Three expected failures about slow key servers and reconnecting sites now pass | Two bodies are unchanged. The third goes through the key client, which now makes the decision |
 | The limit of 4 per poll counts snapshots instead of acceptances | As strict for large transfers, which are its purpose |
 | `test_job_changes.py` on a real log; `test_log.py` names the job; rosters of earlier releases have the new fields' defaults | As strict or stricter. A refused return to another model must leave the job running |
+| The history of device key has segments of 1,024 fingerprints; the daemon's loop is a subclass of uvloop's; the limit is 100 million parameters | As strict: the same assertions on the new constants |
+| A hospital that refuses a revoked operator's job must unsubscribe, instead of report that it is not ready | As strict: without a subscription it sends no update |
+| An unused blob must stay at first, and leave with its snapshot; the test of the timeout's effect on usable key has a lower rate | Stricter. By its author's account, the second passed without its fix before |
 | A stock report 1 microsecond after a loss | As strict: reports are now ordered by time, and the assertions are unchanged |
-| `Unsubscribe` instead of a status for a revoked job; `Decline` instead of a closed connection; a renewal without publishing; a released model's version instead of its flag; the planted stall's new argument | As strict, judged only from their authors' descriptions. They follow new interfaces |
+| `Decline` instead of a closed connection; a renewal without publishing; a released model's version instead of its flag; the planted stall's new argument | As strict, judged only from their authors' descriptions. They follow new interfaces |
 
 Of the 33 numeric limits that the tests have lost or changed since ac01ed3, 32 were already gone at 4553f9af, where the earlier verdicts end. The other is the bisection's.

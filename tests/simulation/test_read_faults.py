@@ -3,18 +3,20 @@
 import contextlib
 import itertools
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from padsum.protocol.log import RoundSaved
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
-from tests.simulation.read_faults import READ_FAULT_KINDS
+from tests.simulation.read_faults import READ_FAULT_KINDS, ReadFaults
 from tests.simulation.test_handover import run_until_saved
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 from tests.support.planting import plant_wrappers
 
 SEED_COUNT = 5
+MAX_SEED_COUNT = 200  # About one seed in 20 finds the planted bug.
 FAULT_DURATION_S = 40.0
 # Under half of the time after which a hung read would count as a stalled disk.
 RESUMPTION_TIMEOUT_S = 20.0
@@ -52,12 +54,31 @@ def test_each_read_of_a_start_may_fail(role):
     assert any(outcomes)
 
 
+def ignore_error(read_if_exists, *arguments):
+    with contextlib.suppress(OSError):
+        return read_if_exists(*arguments)
+
+
+def test_random_faults_of_the_log_find_a_read_error_that_counts_as_an_empty_log(monkeypatch):
+    def draw_log_selector(faults, machine):
+        names = [name for name in machine.disk.files if name.endswith(".log")]
+        return draw_selector(faults, SimpleNamespace(disk=SimpleNamespace(files=names)))
+
+    draw_selector = ReadFaults._draw_selector
+    monkeypatch.setattr(ReadFaults, "_draw_selector", draw_log_selector)
+    plant_wrappers(monkeypatch, {"replication.segments.read_if_exists": ignore_error})
+    for seed in range(MAX_SEED_COUNT):
+        try:
+            Simulation(seed, fault_kinds=("read_faults_at_start",)).run()
+        except ViolationError as violation:
+            # The planted bug can also crash a daemon, which does not show that the checker notices a loss.
+            if "is overwritten, and not kept aside" in str(violation):
+                return
+    pytest.fail(f"none of MAX_SEED_COUNT={MAX_SEED_COUNT} seeds reports an overwritten log")
+
+
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_simulation_catches_a_read_error_that_counts_as_an_empty_log(monkeypatch, has_bug):
-    def ignore_error(read_if_exists, *arguments):
-        with contextlib.suppress(OSError):
-            return read_if_exists(*arguments)
-
     def restart_with_unreadable_segments(simulation):
         _, follower, _ = run_until_healthy(simulation)
         run_until_saved(simulation, 4)
