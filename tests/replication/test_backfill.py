@@ -134,9 +134,9 @@ async def test_copied_segments_replace_a_fork_and_equal_those_of_the_source(tmp_
         async with RoundStore(tmp_path / "copy") as store:
             await append_entries(store, own_count, term=2)
             await copy_all_segments(store, source)
-            assert store.state.index == 56
+            assert store.state.index == 48
         async with RoundStore(tmp_path / "copy") as store:
-            assert store.deferred_indexes == range(own_count // 8 * 8 + 9, 57)
+            assert store.deferred_indexes == range(own_count // 8 * 8 + 9, 49)
             await copy_log(store, LocalSource(source), 60, source.head_state.head_hash, None)
             assert store.head_state == source.head_state
             for first_index in list_segments(source):
@@ -192,7 +192,7 @@ async def test_segment_of_a_later_format_is_refused(tmp_path, monkeypatch):
 
 async def test_source_refuses_segments_that_it_has_not_committed(tmp_path):
     async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "copy") as store:
-        await append_entries(source, 24)
+        await append_entries(source, 32)
         await store.probe_disk()
-        with pytest.raises(ReplicationError, match="has not committed the entry with index=24"):
-            await copy_segments(store, LocalSource(source), 24, source.snapshots[-1].position, None)
+        with pytest.raises(ReplicationError, match="has not committed the entry with index=32"):
+            await copy_segments(store, LocalSource(source), 32, source.snapshots[-1].position, None)

@@ -51,13 +51,13 @@ def find_deferrable_index(heartbeats: Iterable[Heartbeat], leader: Report, major
 async def copy_segments(
     store: AnyStore, source: Source, last_index: int, target: LogPosition, find_blob: BlobFinder
 ) -> None:
-    """Copy the full segments up to the entry `last_index` without their blobs. The caller holds `store.lock`.
+    """Copy full segments before the entry `last_index` without their blobs. The caller holds `store.lock`.
 
     The log of `source` must contain `target`.
     """
     segments = store.segments
     start = segments.get_start(store.head_state.index + 1) + segments.entry_count
-    if not (first_indexes := range(start, segments.get_start(last_index + 1), segments.entry_count)):
+    if len(first_indexes := range(start, segments.get_start(last_index + 1), segments.entry_count)) < 2:
         return
     # This fills the current segment, and replaces the entries that conflict with those of `source`.
     (record,) = await fetch_records(source, start - 1, 1, store.log_format.entry_type, target)
@@ -78,13 +78,17 @@ async def copy_segments(
         lambda copies: (len(copies), sum(len(data) for data, _, _ in copies)),
         lambda: MAX_FETCHED_SEGMENT_COUNT,
     )
+    # A segment is stored once the next one has arrived, whose header spares a replay.
+    copies: list[tuple[bytes, bytes, bytes]] = []
     async with contextlib.aclosing(replies):
-        async for copies in replies:
+        async for reply in replies:
+            copies = [*copies[-1:], *reply]
             contents, start_hashes, end_hashes = zip(*copies, strict=True)
             if start_hashes != (store.head_state.head_hash, *end_hashes[:-1]):
                 raise ReplicationError(f"the source's segments do not extend last_index={store.head_state.index}")
             store.require_space(store.head_state.index + 1)
-            await store.append_segments(contents)
+            if len(contents) > 1:
+                await store.append_segments(contents[:-1], contents[-1])
 
 
 class Backfill:

@@ -56,6 +56,10 @@ class _ChainEnd(msgspec.Struct):
     head_hash: bytes = b""
 
 
+class _ChainHeader(Versioned, frozen=True):
+    state: _ChainEnd
+
+
 class _ChainLink(msgspec.Struct, gc=False):
     previous_hash: bytes
 
@@ -221,28 +225,38 @@ class SegmentFiles(Generic[EntryT, StateT]):
         payloads = split_frames(data)
         if len(payloads) == self.entry_count + 1 and _get_size(payloads) == len(data):
             with contextlib.suppress(msgspec.DecodeError):
-                header = msgspec.msgpack.decode(payloads[0], type=SegmentHeader)
+                header = msgspec.msgpack.decode(payloads[0], type=_ChainHeader)
                 _check_version(self.get_path(first_index), header)
-                start = msgspec.msgpack.decode(header.state, type=_ChainEnd)
+                start = header.state
                 entries = [_decode_encoded_record(payload).entry for payload in payloads[1:]]
                 hashes = [start.head_hash, *[hashlib.sha256(entry).digest() for entry in entries]]
                 if start.index + 1 == first_index and hashes[:-1] == [_decode_link(x).previous_hash for x in entries]:
                     return hashes[0], hashes[-1]
         raise ReplicationError(f"the source has sent a damaged segment with first_index={first_index}")
 
-    def append_copies(self, contents: Sequence[bytes]) -> tuple[LogSnapshot[StateT], LogRecord[EntryT]]:
-        """Durably add scanned segments after a write that has filled one. Return their last state and record."""
+    def append_copies(
+        self, contents: Sequence[bytes], next_data: bytes
+    ) -> tuple[LogSnapshot[StateT], LogRecord[EntryT]]:
+        """Durably add scanned segments after a write that has filled one. Return their last state and record.
+
+        That state is the header of the following segment, `next_data`.
+        """
         end, self._end = self._end, None
         if end is None or end[0] % self.entry_count:
             raise ReplicationError(f"the last write to {self.directory} has not ended a segment")
         first_indexes = range(end[0] + 1, end[0] + 1 + len(contents) * self.entry_count, self.entry_count)
-        payloads = split_frames(contents[-1])
-        snapshot = self._replay_segment(first_indexes[-1], payloads)
+        try:
+            snapshot = self._decode_header(split_frames(next_data)[0])
+            record = self.decode_record(split_frames(contents[-1])[-1])
+        except msgspec.DecodeError as error:
+            raise ReplicationError(
+                f"the source's log is malformed at index={first_indexes.stop - 1}: {error}"
+            ) from None
         # In this order and one at a time, so that a crash leaves no gap.
         for first_index, data in zip(first_indexes, contents, strict=True):
             self._disk.write_durably(self.get_path(first_index), data)
         self._end = snapshot.state.index, len(contents[-1])
-        return snapshot, self.decode_record(payloads[-1])
+        return snapshot, record
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
         """Raise DamagedLogError unless the hash chain on the device leads to `last_hash` at `last_index`."""
