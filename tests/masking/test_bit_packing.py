@@ -11,6 +11,8 @@ def test_values_round_trip(bit_width):
     for count in (0, 1, 7, 8, 9, 1001):
         values = np.random.default_rng(count).integers(0, 2**bit_width, count)
         assert np.array_equal(unpack_values(pack_values(values, bit_width), count, bit_width), values)
+        rows = np.array([list(pack_values(row, bit_width)) for row in (values, values[::-1])], np.uint8)
+        assert np.array_equal(unpack_values(rows, count, bit_width), [values, values[::-1]])
 
 
 @pytest.mark.parametrize(("prime", "bit_width"), [(61, 6), (71, 7), (389, 9), (65521, 16), (104021, 17)])

@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 from padsum.masking.errors import FieldError
 
+PackedData = bytes | bytearray | memoryview | NDArray[np.uint8]
+
 
 def get_packed_size(value_count: int, bit_width: int) -> int:
     return value_count * (bit_width // 8) + bit_width % 8 * -(-value_count // 8)
@@ -39,24 +41,31 @@ def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
     return b"".join(parts)
 
 
-def unpack_values(data: bytes | bytearray | memoryview, value_count: int, bit_width: int) -> NDArray[np.integer[Any]]:
-    """Return the values in the narrowest unsigned type. Raise FieldError unless `pack_values` can return `data`."""
-    if len(data) != (expected_size := get_packed_size(value_count, bit_width)):
-        raise FieldError(f"size={len(data)} bytes, expected {expected_size} for {value_count=} and {bit_width=}")
-    (byte_count, bit_count), content = divmod(bit_width, 8), np.frombuffer(data, np.uint8)
-    planes = list(content[: byte_count * value_count].reshape(byte_count, value_count))
+def unpack_values(data: PackedData, value_count: int, bit_width: int) -> NDArray[np.integer[Any]]:
+    """Return the values in the narrowest unsigned type. Raise FieldError unless `pack_values` can return `data`.
+
+    A matrix has one packed string per row, and gives one row of values for each.
+    """
+    content = data if isinstance(data, np.ndarray) else np.frombuffer(data, np.uint8)
+    *shape, size = content.shape
+    if size != (expected_size := get_packed_size(value_count, bit_width)):
+        raise FieldError(f"size={size} bytes, expected {expected_size} for {value_count=} and {bit_width=}")
+    byte_count, bit_count = divmod(bit_width, 8)
+    planes = [content[..., index * value_count : (index + 1) * value_count] for index in range(byte_count)]
     if bit_count:
-        fields = np.empty((8, -(-value_count // 8)), np.uint8)
-        rows = content[byte_count * value_count :].reshape(bit_count, fields.shape[1])
-        for index, field in enumerate(fields):
-            row, shift = divmod(index * bit_count, 8)
-            np.right_shift(rows[row], shift, field)
+        column_count = -(-value_count // 8)
+        fields = np.empty((*shape, 8, column_count), np.uint8)
+        rows = content[..., byte_count * value_count :].reshape(*shape, bit_count, column_count)
+        for index in range(8):
+            (row, shift), field = divmod(index * bit_count, 8), fields[..., index, :]
+            np.right_shift(rows[..., row, :], shift, field)
             if shift + bit_count > 8:
-                field |= _shift_left(rows[row + 1], 8 - shift)
+                field |= _shift_left(rows[..., row + 1, :], 8 - shift)
         fields &= (1 << bit_count) - 1
-        if fields.reshape(-1)[value_count:].any():
+        high_bits = fields.reshape(*shape, 8 * column_count)
+        if high_bits[..., value_count:].any():
             raise FieldError(f"the padding after value_count={value_count} is not zero")
-        planes.append(fields.reshape(-1)[:value_count])
+        planes.append(high_bits[..., :value_count])
     values: NDArray[np.integer[Any]] = planes.pop().astype(np.min_scalar_type((1 << bit_width) - 1), copy=False)
     for plane in reversed(planes):
         values <<= 8

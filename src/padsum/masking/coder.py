@@ -156,10 +156,17 @@ class RoundCoder:
 
     def decode_response(self, holder_id: int, payload: bytes, response_tags: bytes) -> Segmented:
         """Return the response's symbols. Raise FieldError or TagError if they are malformed or wrong."""
-        response = self.decode_rows(payload, 1)
-        if self.compute_tags(response) != self.get_tag(response_tags, self.scheme.holder_ids.index(holder_id)):
+        return self.decode_responses({holder_id: payload}, response_tags)[holder_id]
+
+    def decode_responses(self, payloads: Mapping[int, bytes], response_tags: bytes) -> dict[int, Segmented]:
+        """Like `decode_response` for each, at little more than the cost of one. It raises if any of them would."""
+        for payload in payloads.values():
+            self._check_size(payload, 1)
+        matrices = self._split_segments(np.frombuffer(b"".join(payloads.values()), np.uint8), len(payloads), 1)
+        expected_tags = (self.get_tag(response_tags, self.scheme.holder_ids.index(key)) for key in payloads)
+        if self.compute_tags(matrices) != b"".join(expected_tags):
             raise TagError("the symbols do not match the tags of the pads")
-        return [rows[0] for rows in response]
+        return dict(zip(payloads, zip(*matrices, strict=True), strict=True))
 
     def decode_sum(
         self, masked_sum: bytes | memoryview, participant_ids: Collection[int], responses: Mapping[int, Segmented]
@@ -196,14 +203,21 @@ class RoundCoder:
 
     def decode_rows(self, payload: bytes | memoryview, row_count: int) -> Segmented:
         """Return matrices of `row_count` rows, which may be views of `payload`. Raise FieldError if it is malformed."""
+        self._check_size(payload, row_count)
+        return self._split_segments(np.frombuffer(payload, np.uint8), 1, row_count)
+
+    def _check_size(self, payload: bytes | memoryview, row_count: int) -> None:
         if len(payload) != (expected_size := get_payload_size(self.scheme, row_count)):
             raise FieldError(f"size={len(payload)} bytes, expected {expected_size} for row_count={row_count}")
-        matrices, remaining = [], memoryview(payload)
+
+    def _split_segments(self, content: NDArray[np.uint8], payload_count: int, row_count: int) -> Segmented:
+        """Decode payloads of `row_count` rows each, which lie back to back, into one matrix per segment."""
+        matrices, remaining = [], content if payload_count == 1 else content.reshape(payload_count, -1)
         for segment in self._segments:
             symbol_count = row_count * segment.row_length
             size = segment.field.get_encoded_size(symbol_count)
-            matrices.append(segment.field.decode(remaining[:size], symbol_count).reshape(-1, segment.row_length))
-            remaining = remaining[size:]
+            matrices.append(segment.field.decode(remaining[..., :size], symbol_count).reshape(-1, segment.row_length))
+            remaining = remaining[..., size:]
         return matrices
 
     def _encode_tags(self, tags: Segmented) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.masking.bit_packing import get_packed_size, pack_values, unpack_values
+from padsum.masking.bit_packing import PackedData, get_packed_size, pack_values, unpack_values
 from padsum.masking.errors import FieldError
 
 # Integers in [0, prime). Results have the narrow unsigned `Field.dtype`; widen them before any arithmetic.
@@ -121,7 +121,7 @@ class Field:
         """Serialize symbols in row-major order, with as many bits each as the prime has."""
         return pack_values(symbols.reshape(-1), self._bit_width)
 
-    def decode(self, data: bytes | bytearray | memoryview, symbol_count: int) -> Symbols:
+    def decode(self, data: PackedData, symbol_count: int) -> Symbols:
         """Validate and deserialize `symbol_count` symbols. The result may be a view of `data`."""
         symbols = unpack_values(data, symbol_count, self._bit_width)
         if symbol_count and symbols.max() >= self.prime:

@@ -65,6 +65,12 @@ def _build_encoder(field: Field, points: _SenderPoints, stripe_count: int) -> Fl
     return np.hstack([stripe_columns, negated_lagrange[:, : len(points.implicit)]]).astype(field.float_dtype)
 
 
+@lru_cache(maxsize=64)
+def _build_decoder(field: Field, points: tuple[int, ...], stripe_count: int) -> Floats:
+    """Return the matrix from the shares at `points` to the stripes. The check of a sum's tags repeats its points."""
+    return build_coefficient_matrix(field, points, stripe_count).astype(field.float_dtype)
+
+
 class StripedScheme:
     """Any `response_threshold` responses decode the sum. Any hospital may send, whether or not it is a holder."""
 
@@ -214,7 +220,7 @@ class StripedScheme:
         for holder_id in responder_ids:
             check_shape(f"the response of holder_id={holder_id}", responses[holder_id], (row_length,))
         response_rows = np.stack([responses[holder_id] for holder_id in responder_ids])
-        decoder = build_coefficient_matrix(field, points, self.stripe_count).astype(field.float_dtype)
+        decoder = _build_decoder(field, tuple(points), self.stripe_count)
         stripes = np.empty((self.stripe_count, row_length), field.dtype)
         for columns in self._split_columns(row_length):
             shares = np.add(masked_sum[points, columns], response_rows[:, columns], dtype=field.float_dtype)

@@ -17,8 +17,9 @@ from padsum.masking.polynomials import build_power_matrix
 from padsum.masking.task import IntegerVector
 
 MAX_BLOCK_LENGTH = 4095
-# Its multiplicative order is MAX_BLOCK_LENGTH, since 17 generates the 16 * 4095 units of CHECK_FIELD.
-LOCATOR_BASE = pow(17, 16, CHECK_FIELD.prime)
+# Of the 16 * 4095 units of CHECK_FIELD, so the multiplicative order of LOCATOR_BASE is MAX_BLOCK_LENGTH.
+_GENERATOR = 17
+LOCATOR_BASE = pow(_GENERATOR, 16, CHECK_FIELD.prime)
 MAX_WRAP_CAPACITY = 64
 _BLOCKS_PER_BATCH = 64
 _RADIX = 9
@@ -33,6 +34,15 @@ def count_blocks(length: int) -> int:
 @lru_cache(maxsize=1)
 def _build_locators() -> Floats:
     return build_power_matrix(CHECK_FIELD, [LOCATOR_BASE], MAX_BLOCK_LENGTH)[:, 0]
+
+
+@lru_cache(maxsize=1)
+def _build_inverses() -> NDArray[np.uint16]:
+    """Return the inverse of each element of CHECK_FIELD, and 0 for 0."""
+    powers = build_power_matrix(CHECK_FIELD, [_GENERATOR], CHECK_FIELD.prime)[:, 0].astype(np.uint16)
+    inverses = np.zeros(CHECK_FIELD.prime, np.uint16)
+    inverses[powers] = powers[::-1]
+    return inverses
 
 
 def _raise_base(left: NDArray[np.intp], right: NDArray[np.intp]) -> Floats:
@@ -101,7 +111,7 @@ def correct_wraps(total: NDArray[np.int32], syndromes: Symbols, prime: int) -> N
         # Forney's formula gives the error, which is `prime` times the wrap count.
         numerators = -(evaluator[batch_indexes] * root_powers).sum(axis=1) % modulus
         denominators = (locator[batch_indexes] * root_powers) @ np.arange(wrap_capacity + 1) % modulus * prime
-        inverses = np.array([pow(value, modulus - 2, modulus) for value in denominators.tolist()], np.int64)
+        inverses = _build_inverses()[denominators % modulus]
         wrap_counts = CHECK_FIELD.convert_to_signed(numerators * inverses % modulus)
         indexes = rows * len(residuals) + blocks[batch_indexes]
         is_inside = indexes < len(total)

@@ -24,6 +24,8 @@ from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Reject, 
 from padsum.protocol.signing import compute_digest
 
 CLOSED_SUM_FORMAT_VERSION = 2
+# Small responses are verified together, because the calls cost far more than the arithmetic.
+MAX_UNVERIFIED_BYTES = 2**18
 
 
 class ClosedSum(msgspec.Struct, frozen=True):
@@ -78,6 +80,8 @@ class Decoder:
         self.confirmer_ids = plan.get_recording_ids(self.participant_ids).union(plan.layout.holder_ids)
         self.has_quorum = False
         self._responses: dict[int, Segmented] = {}
+        # By holder ID. They count as answers until they are found wrong.
+        self._unverified_payloads: dict[int, bytes] = {}
         self._confirmations: dict[int, bytes] = {}
         # By holder ID: the holders whose MACs it has found invalid.
         self._rejected_ids: dict[int, tuple[int, ...]] = {}
@@ -120,21 +124,46 @@ class Decoder:
         return Unmask(self._plan.round_id, {key: get_mac(macs, index) for key, macs in self._confirmations.items()})
 
     def add_response(self, holder_id: int, message: Response) -> None:
-        """A response with wrong symbols counts as absent, and its holder is named."""
         self._require_holder(holder_id)
-        if holder_id not in self._responder_ids or holder_id in self._answered_ids:
-            return
+        if holder_id in self._unverified_payloads:
+            self.verify_responses()
+        if holder_id in self._responder_ids and holder_id not in self._answered_ids:
+            self._unverified_payloads[holder_id] = message.payload
+            self._answered_ids.add(holder_id)
+            if sum(map(len, self._unverified_payloads.values())) >= MAX_UNVERIFIED_BYTES:
+                self.verify_responses()
+
+    def poll_responses(self) -> None:
+        """Verify the responses once they would suffice."""
+        if self._unverified_payloads and self._scheme.can_unmask(self.participant_ids, self._answered_ids):
+            self.verify_responses()
+
+    def verify_responses(self) -> None:
+        """A response with wrong symbols counts as absent, and its holder is named."""
+        payloads, self._unverified_payloads = self._unverified_payloads, {}
+        if payloads:
+            self._verify_payloads(payloads)
+
+    def _verify_payloads(self, payloads: dict[int, bytes]) -> None:
         try:
-            response = self._coder.decode_response(holder_id, message.payload, self._closed_sum.response_tags)
+            responses = self._coder.decode_responses(payloads, self._closed_sum.response_tags)
         except (FieldError, TagError) as error:
-            self._observations.record_fault(holder_id, "response", self._plan.round_id, error)
-            self._incomplete_ids.add(holder_id)
-            if not self._scheme.can_unmask(self.participant_ids, self._responder_ids - self._incomplete_ids):
-                self._observations.fatal_fault_ids.add(holder_id)
-            return
-        if not self.can_decode():
-            self._responses[holder_id] = response
-        self._answered_ids.add(holder_id)
+            for holder_id, payload in payloads.items():
+                if len(payloads) > 1:
+                    self._verify_payloads({holder_id: payload})
+                else:
+                    self._reject_response(holder_id, error)
+        else:
+            for holder_id, response in responses.items():
+                if not self.can_decode():
+                    self._responses[holder_id] = response
+
+    def _reject_response(self, holder_id: int, error: FieldError | TagError) -> None:
+        self._observations.record_fault(holder_id, "response", self._plan.round_id, error)
+        self._answered_ids.discard(holder_id)
+        self._incomplete_ids.add(holder_id)
+        if not self._scheme.can_unmask(self.participant_ids, self._responder_ids - self._incomplete_ids):
+            self._observations.fatal_fault_ids.add(holder_id)
 
     def get_unanswered_ids(self) -> set[int]:
         """Return the holders without a valid response or, before Unmask, without a confirmation."""
@@ -144,7 +173,7 @@ class Decoder:
 
     def can_finish(self, reachable_ids: Set[int]) -> bool:
         """Return whether the answers so far and those that `reachable_ids` may still send suffice."""
-        responder_ids = ((reachable_ids & set(self.holder_ids)) - self._incomplete_ids) | self._responses.keys()
+        responder_ids = ((reachable_ids & set(self.holder_ids)) - self._incomplete_ids) | self._answered_ids
         return self._scheme.can_unmask(self.participant_ids, responder_ids) and self._plan.has_quorum(
             reachable_ids | self._confirmations.keys(), self.participant_ids
         )

@@ -88,6 +88,8 @@ class ClosedRound:
         )
         if now < self.deadline:
             return None
+        self.decoder.verify_responses()
+        unanswered_ids = self.decoder.get_unanswered_ids()
         kind = "response" if self.decoder.has_quorum else "confirmation"
         return f"too few holders answered: no {kind} from hospital_ids={sorted(unanswered_ids)}"
 
