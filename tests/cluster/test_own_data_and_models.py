@@ -168,6 +168,16 @@ def test_flower_client_needs_no_imported_data_set(tmp_path):
     assert status.job.job.get_clip_norm() == 1 / 4
 
 
+def test_flower_project_with_the_message_api_trains(tmp_path):
+    project = pytest.importorskip("tests.learning.plugins.test_flower_app")
+    trainer = project.write_project(tmp_path)
+    (tmp_path / "job.toml").write_text(f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 2\nprivacy.enabled = false')
+    with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None, "privacy": {"enabled": False}}) as cluster:
+        assert "5 parameters" in run_padsum("job", "start", cluster.directory, tmp_path / "job.toml").stdout
+        _, model_path = export_finished_model(cluster)
+    assert safetensors.numpy.load_file(model_path)["arrays.0"][1] > 0.1
+
+
 def test_unmodified_flower_client_learns(tmp_path):
     flower_client = pytest.importorskip("tests.support.flower_client")
     trainer = f"flower:{flower_client.__file__}:client_fn"

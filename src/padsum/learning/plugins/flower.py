@@ -1,10 +1,11 @@
-"""An unmodified Flower `NumPyClient` as a Trainer."""
+"""An unmodified Flower `NumPyClient` or `ClientApp` as a Trainer."""
 
 import inspect
 import io
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from itertools import zip_longest
+from pathlib import Path
 from typing import Any, Final
 
 import msgspec
@@ -16,8 +17,10 @@ from flwr.proto.recorddict_pb2 import RecordDict as RecordDictMessage
 from numpy.typing import NDArray
 
 from padsum.learning.job import TensorLayout
+from padsum.learning.plugins.flower_app import AppClient, TrainInstruction, capture_instruction, check_train_function
+from padsum.learning.plugins.flower_server import FlowerProject, read_project
 from padsum.learning.plugins.forking import seed_global_generators
-from padsum.learning.plugins.roles import build_layouts, get_tensor_name
+from padsum.learning.plugins.roles import NamedArrays, build_layouts
 from padsum.learning.trainer import (
     Examples,
     FloatArray,
@@ -45,9 +48,9 @@ class _State(msgspec.Struct, frozen=True):
 class _ArrayLayout:
     """Converts between flat parameters and a client's arrays. An array that `layouts` omits is local to its site."""
 
-    def __init__(self, templates: Arrays, layouts: Sequence[TensorLayout]) -> None:
-        self.templates = templates
-        indices = {get_tensor_name(index): index for index in range(len(templates))}
+    def __init__(self, initial: NamedArrays, layouts: Sequence[TensorLayout]) -> None:
+        self.templates = initial.arrays
+        indices = {name: index for index, name in enumerate(initial.tensor_names)}
         self.layouts = {indices[layout.name]: layout for layout in layouts}
 
     def flatten_arrays(self, arrays: Arrays) -> FloatArray:
@@ -98,8 +101,8 @@ class FlowerTrainer:
 
     def describe_model(self) -> ModelDescription:
         """Return the tensors of a new job. Raise TrainerError if an array needs a declared role."""
-        names, arrays = _get_initial_arrays(self._open_client()[0], self._context)
-        if not (layouts := build_layouts(names, arrays, self._context.tensor_roles)):
+        initial = _get_initial_arrays(self._open_client()[0], self._context)
+        if not (layouts := build_layouts(initial, self._context.tensor_roles)):
             raise TrainerError(
                 "the Flower client has no trained parameters; define get_parameters, or set "
                 f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name)"
@@ -108,8 +111,8 @@ class FlowerTrainer:
 
     def get_initial_parameters(self) -> FloatArray:
         context = self._context
-        names, arrays = _get_initial_arrays(self._open_client()[0], context)
-        return _ArrayLayout(arrays, build_layouts(names, arrays, context.tensor_roles)).flatten_arrays(arrays)
+        initial = _get_initial_arrays(self._open_client()[0], context)
+        return _ArrayLayout(initial, build_layouts(initial, context.tensor_roles)).flatten_arrays(initial.arrays)
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
         client, records, local_arrays = self._open_client()
@@ -143,29 +146,30 @@ class FlowerTrainer:
         """Return the layout of `job.tensors`. A model file of release 0.1.0 has none, and all floating-point arrays."""
         if self._layout is None:
             context = self._context
-            templates, names = _get_initial_arrays(client, context)[1], {item.name for item in context.tensors}
+            initial, names = _get_initial_arrays(client, context), {item.name for item in context.tensors}
             own_layouts = [
                 TensorLayout(name, array.shape)
-                for index, array in enumerate(templates)
-                if (name := get_tensor_name(index)) in names
-                or (array.dtype.kind == "f" and index not in context.tensor_roles.local)
+                for index, (name, array) in enumerate(zip(initial.tensor_names, initial.arrays, strict=True))
+                if name in names or (array.dtype.kind == "f" and index not in context.tensor_roles.local)
             ]
             layouts = context.tensors or own_layouts
             shapes = ([(item.name, item.shape) for item in group] for group in (own_layouts, layouts))
             for own, expected in zip_longest(*shapes):
                 if own != expected:
                     raise TrainerError(f"the Flower client has the array {own} where job.tensors has {expected}")
-            self._layout = _ArrayLayout(templates, layouts)
+            self._layout = _ArrayLayout(initial, layouts)
         return self._layout
 
 
-def create_flower_trainer(target: Any, context: TrainerContext) -> FlowerTrainer:
-    """Wrap a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client object.
+def create_flower_trainer(target: Any, context: TrainerContext, source_path: Path | None = None) -> FlowerTrainer:
+    """Wrap a ClientApp, a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client.
 
     As under Flower, a `client_fn` creates a client for each call. The others have no `context.state`, and are reused.
+    `source_path`, the file of `target`, locates a ClientApp's project.
     """
     if isinstance(target, ClientApp):
-        raise PluginSetupError("the import path names a ClientApp; name its client_fn instead")
+        project = read_project(source_path) if source_path else FlowerProject()
+        return FlowerTrainer(_bind_app(target, project, context), context, needs_process_per_call=True)
     if callable(target) and (create_client := _bind_client_function(target, context)):
         return FlowerTrainer(create_client, context, needs_process_per_call=True)
     get_client: Callable[[], Any] = cache(target) if callable(target) else lambda: target
@@ -179,43 +183,75 @@ def _unwrap_client(client: Any) -> NumPyClient:
     return client
 
 
+def _bind_app(app: ClientApp, project: FlowerProject, context: TrainerContext) -> Callable[[RecordDict], AppClient]:
+    check_train_function(app)
+    path = context.options.get(INITIAL_PARAMETERS_OPTION)
+    server_app = None if path else project.import_server_app()
+    if not (path or server_app):
+        raise PluginSetupError(
+            "the ClientApp has no initial arrays; name the serverapp in [tool.flwr.app.components] of pyproject.toml"
+            f", or set trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name)"
+        )
+    run_config = {**project.run_config, **context.options}
+    # The ServerApp derives the message's configuration from the other options itself.
+    overrides = {key: value for key, value in context.options.items() if key not in project.run_config}
+
+    def create_client(state: RecordDict) -> AppClient:
+        if path:
+            instruction = TrainInstruction(_load_arrays(str(path)), configs={"config": run_config})
+        else:
+            instruction = capture_instruction(server_app, run_config)
+        return AppClient(app, _create_flower_context(context, run_config, state), instruction, overrides)
+
+    return create_client
+
+
 def _bind_client_function(function: Any, context: TrainerContext) -> Callable[[RecordDict], Any] | None:
     """Return a function of `context.state`, or None if `function` takes neither a partition nor a Context."""
     parameters = [item for item in inspect.signature(function).parameters.values() if item.kind <= item.VAR_POSITIONAL]
     if not parameters:
         return None
-    first, partition_id = parameters[0], context.hospital_id or 0
+    first = parameters[0]
     # Flower passes the only argument of a function, even if it has a default. Other optional arguments are settings.
     is_required = first.default is first.empty and first.kind != first.VAR_POSITIONAL
     is_only_argument = len(parameters) == 1 and not inspect.isclass(function)
     if not (is_required or is_only_argument or first.name in ("cid", "client_id", "context")):
         return None
     if first.name in ("cid", "client_id") or first.annotation in (str, "str"):
-        return lambda _: function(str(partition_id))
+        return lambda _: function(str(context.hospital_id or 0))
+    return lambda state: function(_create_flower_context(context, context.options, state))
+
+
+def _create_flower_context(context: TrainerContext, run_config: Mapping[str, Any], state: RecordDict) -> Context:
+    partition_id = context.hospital_id or 0
     # `padsum job start` puts num-partitions into the options. A guess at a hospital would make partitions overlap.
     defaults = {"num-partitions": 1} if context.hospital_id is None else {}
     node_config = {**defaults, **context.options, "partition-id": partition_id}
-    run_config = dict(context.options)
-    return lambda state: function(
-        Context(run_id=0, node_id=partition_id, node_config=node_config, state=state, run_config=run_config)
-    )
+    return Context(run_id=0, node_id=partition_id, node_config=node_config, state=state, run_config=dict(run_config))
 
 
-def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[list[str], Arrays]:
-    """Return the names, which the result of `get_parameters` lacks, and copies of the arrays.
+def _load_arrays(path: str) -> dict[str, NDArray[Any]]:
+    try:
+        with np.load(path) as archive:
+            return dict(archive)
+    except (OSError, EOFError, TypeError, ValueError) as error:
+        raise TrainerError(f"{INITIAL_PARAMETERS_OPTION}={path!r} is not a readable .npz file") from error
+
+
+def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> NamedArrays:
+    """Return copies of the arrays. The result of `get_parameters` has no names.
 
     Under Flower, `get_parameters` is optional, because the server's strategy can supply the initial parameters.
     """
+    if isinstance(client, AppClient):
+        return NamedArrays(list(client.initial_arrays), list(client.initial_arrays.values()), has_signed_names=True)
     if path := context.options.get(INITIAL_PARAMETERS_OPTION):
-        try:
-            with np.load(str(path)) as archive:
-                return list(archive), list(archive.values())
-        except (OSError, EOFError, TypeError, ValueError) as error:
-            raise TrainerError(f"{INITIAL_PARAMETERS_OPTION}={path!r} is not a readable .npz file") from error
+        arrays_by_name = _load_arrays(str(path))
+        return NamedArrays(list(arrays_by_name), list(arrays_by_name.values()))
     if arrays := _call_get_parameters(client, dict(context.options)):
-        return [], list(map(np.array, arrays))
+        return NamedArrays([], list(map(np.array, arrays)))
     models = [item for item in map(_get_model_arrays, vars(client).values()) if item[1]]
-    return models[0] if len(models) == 1 else ([], [])
+    return NamedArrays(*models[0]) if len(models) == 1 else NamedArrays([], [])
 
 
 def _call_get_parameters(client: NumPyClient, config: dict[str, Any]) -> list[NDArray[Any]]:

@@ -37,7 +37,9 @@ def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
             from padsum.learning.plugins.flower import create_flower_trainer
         except ModuleNotFoundError as error:
             raise _describe_missing_extra(error, "flower") from error
-        return create_flower_trainer(import_object(import_path.removeprefix(FLOWER_PREFIX)), context)
+        module, target = _import_attribute(import_path.removeprefix(FLOWER_PREFIX))
+        source_path = getattr(module, "__file__", None)
+        return create_flower_trainer(target, context, Path(source_path) if source_path else None)
     if is_module_path(import_path):
         try:
             from padsum.learning.pytorch.trainer import ModuleTrainer
@@ -63,6 +65,10 @@ def get_module_name(import_path: str) -> str:
 
 
 def import_object(import_path: str) -> Any:
+    return _import_attribute(import_path)[1]
+
+
+def _import_attribute(import_path: str) -> tuple[ModuleType, Any]:
     module_name, _, attribute_name = import_path.rpartition(":")
     if not module_name or not attribute_name.isidentifier():
         raise PluginSetupError("an import path has the form MODULE:NAME or FILE.py:NAME")
@@ -70,7 +76,7 @@ def import_object(import_path: str) -> Any:
     module = _import_file(Path(module_name).expanduser().resolve()) if is_file else importlib.import_module(module_name)
     if not hasattr(module, attribute_name):
         raise PluginSetupError(f"{module_name} does not define {attribute_name}")
-    return getattr(module, attribute_name)
+    return module, getattr(module, attribute_name)
 
 
 def _import_file(path: Path) -> ModuleType:

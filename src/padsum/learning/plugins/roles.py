@@ -4,7 +4,7 @@ Values only decide whether a declaration is required. See journal/decisions/opaq
 """
 
 import re
-from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any, Final, Literal
 
 from numpy.typing import NDArray
@@ -22,12 +22,22 @@ _NAME_PATTERNS: Final[dict[Role, re.Pattern[str]]] = {
 }
 
 
-def get_tensor_name(index: int) -> str:
-    return f"arrays.{index}"
+@dataclass(frozen=True)
+class NamedArrays:
+    """`names` is empty if the arrays have none. With `has_signed_names`, every site has the same ones."""
+
+    names: list[str]
+    arrays: list[NDArray[Any]]
+    has_signed_names: bool = False
+
+    @property
+    def tensor_names(self) -> list[str]:
+        return [f"arrays.{key}" for key in (self.names if self.has_signed_names else range(len(self.arrays)))]
 
 
-def build_layouts(names: Sequence[str], arrays: Sequence[NDArray[Any]], roles: TensorRoles) -> tuple[TensorLayout, ...]:
-    """Return the layouts of all but the local arrays. `names` is empty if the arrays have none."""
+def build_layouts(initial: NamedArrays, roles: TensorRoles) -> tuple[TensorLayout, ...]:
+    """Return the layouts of all but the local arrays."""
+    names, arrays = initial.names, initial.arrays
     known_roles = {
         index: role
         for index, name in enumerate(names)
@@ -48,11 +58,11 @@ def build_layouts(names: Sequence[str], arrays: Sequence[NDArray[Any]], roles: T
             "the Flower client has integer arrays or non-negative vectors without a declared role, at the indices "
             f"{', '.join(descriptions)}; list each index in job.tensor_roles.variance (a normalization's running "
             "variance), .local (such as a batch counter) or .trained, or name the arrays as in their state_dict in "
-            "the file trainer_options.initial-parameters"
+            "the file trainer_options.initial-parameters or the ServerApp's ArrayRecord"
         )
     return tuple(
-        TensorLayout(get_tensor_name(index), array.shape, is_variance=known_roles.get(index) == "variance")
-        for index, array in enumerate(arrays)
+        TensorLayout(name, array.shape, is_variance=known_roles.get(index) == "variance")
+        for index, (name, array) in enumerate(zip(initial.tensor_names, arrays, strict=True))
         if known_roles.get(index) != "local"
     )
 
