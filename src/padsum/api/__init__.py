@@ -18,6 +18,7 @@ from padsum.api.prediction import Predictions, predict
 from padsum.api.reports import build_report, format_report, save_report
 from padsum.api.simulation import SimulationResult, simulate_job
 from padsum.api.study import build_count_job, build_evaluation_job, count_cases, evaluate_model
+from padsum.api.tracking import write_mlflow_run, write_tensorboard_run
 
 __all__ = [
     "Predictions",
@@ -44,4 +45,6 @@ __all__ = [
     "start_job",
     "stop_job",
     "wait_for_job",
+    "write_mlflow_run",
+    "write_tensorboard_run",
 ]

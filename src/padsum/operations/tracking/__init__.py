@@ -1,0 +1,1 @@
+"""A job's history in experiment trackers. See journal/decisions/tracking.md."""
