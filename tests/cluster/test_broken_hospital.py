@@ -15,6 +15,7 @@ from padsum.learning.privacy import ledger
 from padsum.masking.id_sets import pack_ids
 from padsum.protocol import messages, round_messages
 from padsum.protocol.manifests import authenticate_manifest
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.records import HEADER, PROTOCOL_VERSION
 from padsum.transport.tls import Identity, create_client_context
@@ -152,9 +153,11 @@ def test_status_names_the_full_disk_of_a_hospital(cluster, monkeypatch):
 
     monkeypatch.setattr(ledger, "write_durably", fail_write)
     with replace_hospital(cluster, 6, lambda message, signer: message):
-        status = cluster.wait_for_status(
+        cluster.wait_for_status(
             lambda status: os.strerror(errno.ENOSPC) in status.hospitals[6].problem, "the full disk is named"
         )
+        # The active rounds may still list uploads of the replaced process.
+        status = cluster.wait_for_rounds(MAX_ACTIVE_ROUND_COUNT)
         later_status = cluster.wait_for_rounds(3)
     assert later_status.hospitals[6].last_included_round_id == status.hospitals[6].last_included_round_id
 
