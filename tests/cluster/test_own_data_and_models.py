@@ -175,7 +175,9 @@ def test_flower_project_with_the_message_api_trains(tmp_path):
     with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None, "privacy": {"enabled": False}}) as cluster:
         assert "5 parameters" in run_padsum("job", "start", cluster.directory, tmp_path / "job.toml").stdout
         _, model_path = export_finished_model(cluster)
-    assert safetensors.numpy.load_file(model_path)["arrays.0"][1] > 0.1
+    # The app replies with the ServerApp's lr=0.25 and mu=3. Clipping keeps only the direction.
+    lr, mu = safetensors.numpy.load_file(model_path)["arrays.0"][:2]
+    assert mu > 2 * abs(lr)
 
 
 def test_unmodified_flower_client_learns(tmp_path):
