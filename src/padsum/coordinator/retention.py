@@ -20,6 +20,8 @@ from padsum.tasks import unwrap_task_errors
 COMPLETION_INTERVAL_S = 5.0
 # Each attempt may replay a job's last aggregates, and those of a lost model never succeed.
 ARCHIVE_RETRY_INTERVAL_S = 300.0
+# A prune reads one checkpoint per job, and holds this many in memory at a time.
+MAX_CHECKPOINT_READ_COUNT = 4
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +35,7 @@ async def prune_aggregates(replica: RoundReplica, archive: Archive, scope: Prune
         await archive.job_index.save_file(min_entry_count=1)
     jobs = await _select_jobs(archive, scope)
     prunes = plan_prunes(jobs, replica.state.pruned_indexes, scope)
-    await commit_prunes(replica, archive, [prune for prune in prunes if await _has_checkpoint(replica, prune)])
+    await commit_prunes(replica, archive, await _select_usable_prunes(replica, prunes))
     return max((prune.checkpoint_round_id for prune in _find_prunes(jobs, replica.state.pruned_indexes)), default=0)
 
 
@@ -41,6 +43,19 @@ async def free_disk_space(replica: RoundReplica, archive: Archive, scope: PruneS
     await replica.wait_until_running()
     for prune in plan_prunes(await _select_jobs(archive, scope), replica.state.pruned_indexes, scope):
         await replica.release_blobs_if_full(prune.checkpoint_index)
+
+
+async def _select_usable_prunes(replica: RoundReplica, prunes: Sequence[AggregatesPruned]) -> list[AggregatesPruned]:
+    slots = asyncio.Semaphore(MAX_CHECKPOINT_READ_COUNT)
+
+    async def is_usable(prune: AggregatesPruned) -> bool:
+        async with slots:
+            return await _has_checkpoint(replica, prune)
+
+    with unwrap_task_errors():
+        async with asyncio.TaskGroup() as tasks:
+            checks = [tasks.create_task(is_usable(prune)) for prune in prunes]
+    return [prune for prune, check in zip(prunes, checks, strict=True) if check.result()]
 
 
 async def _has_checkpoint(replica: RoundReplica, prune: AggregatesPruned) -> bool:
