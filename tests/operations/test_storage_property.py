@@ -39,7 +39,8 @@ class World:
         return LogPosition(entry.index, entry.entry_hash)
 
     async def get_replica_statuses(self):
-        return {0: SimpleNamespace(commit_index=self.log.state.index, leader_id=0)}
+        own_replica = SimpleNamespace(deferred_entry_count=0)
+        return {0: SimpleNamespace(commit_index=self.log.state.index, leader_id=0, own_replica=own_replica)}
 
     async def transfer(self, request, reply_type, timeout_s):
         if not isinstance(request, FetchBlob):
