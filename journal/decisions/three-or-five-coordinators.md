@@ -37,12 +37,17 @@ The search ran on the real machines, with five replicas, after any one fault at 
 | Start | Faults | States | Time |
 |---|---|---|---|
 | `growing`, with one version | all kinds, and `cancel` | 336,030 | 54 |
-| `shrinking` | the same | 245,292 | 35 |
+| `shrinking`, with one version | the same | 836,723 | 132 |
 | `grown_after_exclusion` | crash, etcd, partition, timeout, force, cancel | 1,439,669 | 185 |
-| `grown_with_slow_disk` | the same | 496,376 | 74 |
+| `grown_with_slow_disk` | the same | 497,156 | 76 |
+| `grown_with_empty_disks` | the same | 194,214 | 39 |
 | `grown_without_witnesses` | the same | 1,425,763 | 194 |
 
 Five planted bugs, each without one of the rules above, lose a commit in it.
+
+A search of `growing` with two old disks found a stall. The disks of the leader and of one other were emptied before anyone else knew that the final entry was committed, and the recovery still asked for a complete log of three.
+Once the joint entry is committed, every commit is on a majority of five, so that test is now skipped unless three can apply alone. The repeated search was stopped after seven minutes, unfinished and without a violation.
+The rows for `grown_after_exclusion` and `grown_without_witnesses` are from before this change.
 
 A one-off script then ran six cycles of growing and shrinking on a real cluster of 12 hospitals with a round every 0.5 s. It killed 8 of the 12 commands at a random time and repeated them.
 It also crashed, paused or rolled back a coordinator during each change, and gave two of five old or empty disks. In three cycles, 0 and 1 started alone from when 2 was excluded, and formed no generation.

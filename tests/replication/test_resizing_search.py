@@ -29,6 +29,7 @@ def empty_caches():
     [
         ("growing", Bound(1, ("cancel",), 0)),
         ("shrinking", Bound(1, ("cancel",), 0)),
+        ("grown_with_empty_disks", Bound(0)),
         *((start, Bound(0)) for start in ("growing", "shrinking", *dict.fromkeys(STARTS_BY_BUG.values()))),
     ],
 )

@@ -171,7 +171,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             and comparer.witnessed.position.index > lineage.last_model_entry.position.index
         ):
             lineage = replace(lineage, last_model_entry=comparer.witnessed)
-        replica_counts = {count for snapshot in store.snapshots for count in self._get_replica_counts(snapshot.state)}
+        count_sets = {self._get_replica_counts(snapshot.state) for snapshot in store.snapshots}
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
             last_ballot=store.last_ballot,
@@ -180,7 +180,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
             lineage=lineage,
             forked_positions=comparer.forked_positions,
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
-            replica_counts=tuple(sorted(replica_counts)),
+            replica_counts=tuple(sorted({count for counts in count_sets for count in counts})),
+            min_quorum_count=min(map(max, count_sets)),
             damaged_range=store.damaged_range,
             damaged_end_hash=store.segment_end_hashes.get(store.damaged_range[1]),
             is_writable=store.write_error is None,

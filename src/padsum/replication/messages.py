@@ -126,6 +126,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
     # Ascending: each number of replicas that applies after one of those entries. Empty: that of the roster.
     replica_counts: tuple[int, ...] = ()
+    # After each of those entries, a commit needs a majority of at least this many replicas.
+    min_quorum_count: int = 0
     # The first and last index of the log's last damaged segment, until a peer has repaired it.
     damaged_range: tuple[int, int] = (0, 0)
     # The hash of that last entry, once it is known.

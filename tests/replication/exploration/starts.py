@@ -293,4 +293,12 @@ def start_grown_with_slow_disk():
     return _restart_with_two_old_disks(run, 1, 2)
 
 
+def start_grown_with_empty_disks():
+    """Only the leader knew that the change to five is committed. Its disk and that of 2 are now empty."""
+    run = start_growing().run_until(lambda run: run.nodes[0].machine.view.quorum.counts == (5,))
+    for key in (0, 2):
+        run.start_process(key, kept_count=0)
+    return run
+
+
 STARTS = {name.removeprefix("start_"): value for name, value in globals().items() if name.startswith("start_")}

@@ -481,6 +481,7 @@ def _observe_node(node, missing, target_count):
         forked_positions=tuple(sorted((key for key in positions - held_positions if key.index <= len(log)), key=str)),
         excluded_id_sets=tuple(entry.excluded_ids for entry in entries),
         replica_counts=tuple(sorted({count for entry in entries for count in entry.replica_counts})),
+        min_quorum_count=min(max(entry.replica_counts) for entry in entries),
         is_writable=node.is_writable,
         has_space=node.is_writable,
         is_etcd_running=node.etcd is not None,

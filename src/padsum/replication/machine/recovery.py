@@ -143,7 +143,8 @@ def decide_recovery(
         return RecoveryWait(evidence.conflict)
     writer_ids = frozenset.union(*voter_id_sets)
     for ids in quorum.id_sets:
-        if not has_complete_log(ids, ids & writer_ids, reports):
+        # While every commit needs a majority of five, that alone proves the log, and allows for two lost disks.
+        if len(ids) >= source.min_quorum_count and not has_complete_log(ids, ids & writer_ids, reports):
             return RecoveryWait(_describe_incomplete_log(ids, source, reports))
     if problem := _describe_hidden_change(quorum, reports, evidence):
         return RecoveryWait(problem)
