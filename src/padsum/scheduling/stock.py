@@ -75,10 +75,12 @@ class _Reservation:
     group_bytes: Mapping[str, float]
     ended_at: float = math.inf
 
-    def get_debits(self, hospital_id: int, peer_ids: Indexes, is_split: Mask) -> Floats:
+    def get_debits(self, hospital_id: int, peer_ids: Indexes, is_split: Mask | None) -> Floats:
+        """Return the bytes by direction. `is_split` is None if no link is."""
         rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
-        pad_bytes = np.where(is_split, self.split_pad_bytes, self.pad_bytes)
-        return np.where(rows.take(peer_ids, axis=1, mode="clip"), pad_bytes, 0.0)
+        pad_bytes = self.pad_bytes if is_split is None else np.where(is_split, self.split_pad_bytes, self.pad_bytes)
+        debits: Floats = rows.take(peer_ids, axis=1, mode="clip") * pad_bytes
+        return debits
 
 
 class _ReportedLinks:
@@ -115,7 +117,7 @@ class _ReportedLinks:
         self._is_measured = False
 
     def record_report(
-        self, values: Floats, is_split: Mask, debits: list[Floats], target_bytes: Floats, now: float
+        self, values: Floats, is_split: Mask, debits: list[Floats], target_bytes: Floats | float, now: float
     ) -> None:
         """`values` has the rows of `pool_bytes`, then the rates.
 
@@ -124,13 +126,16 @@ class _ReportedLinks:
         """
         pool_bytes, rates, self.is_split = values[:2], values[2], is_split
         if debits:
-            pool_bytes = np.clip(self.pool_bytes, pool_bytes - self._assign_debits(np.sum(debits, axis=0)), pool_bytes)
+            min_bytes = pool_bytes - self._assign_debits(sum(debits[1:], debits[0]))
+            pool_bytes = np.minimum(np.maximum(self.pool_bytes, min_bytes), pool_bytes)
         # A round needs both directions, so key that is left in one must not hide that the other has stopped growing.
-        is_short = np.where(is_split, pool_bytes, pool_bytes.mean(axis=0)) < target_bytes
-        lowest_bytes = np.where(is_short, pool_bytes, pool_bytes.max(axis=0)).min(axis=0)
-        stock_bytes = np.where(is_split, 2 * lowest_bytes, pool_bytes.sum(axis=0))
+        stock_bytes = total_bytes = pool_bytes[0] + pool_bytes[1]
+        is_short = np.where(is_split, pool_bytes, total_bytes / 2) < target_bytes
+        if is_split.any():
+            lowest_bytes = np.where(is_short, pool_bytes, pool_bytes.max(axis=0)).min(axis=0)
+            stock_bytes = np.where(is_split, 2 * lowest_bytes, total_bytes)
         if self._is_measured and not debits:
-            self._measure_decay(pool_bytes.sum(axis=0), now)
+            self._measure_decay(total_bytes, now)
             self._measure_growth(stock_bytes, rates, is_short[0] | is_short[1], now)
         else:
             self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
@@ -228,13 +233,15 @@ class StockTable:
         links = self._links_by_reporter.get(hospital_id)
         if links is None or not np.array_equal(links.peer_ids, peers):
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
-        debits = [self._reservations[key].get_debits(hospital_id, peers, is_split) for key in sorted(undrawn_ids)]
-        # A link in a group also stops growing while other links take the group's key, or while no round needs it.
-        is_grouped = np.isfinite(self.groups.get_lowest_rates(hospital_id, peers))
-        target_bytes = np.full((2, len(peers)), required_bytes / 2)
-        if is_split.any() and (buffered_bytes := self.buffers.get_targets(hospital_id, peers)) is not None:
+        split_mask = is_split if is_split.any() else None
+        debits = [self._reservations[key].get_debits(hospital_id, peers, split_mask) for key in sorted(undrawn_ids)]
+        target_bytes: Floats | float = required_bytes / 2
+        if split_mask is not None and (buffered_bytes := self.buffers.get_targets(hospital_id, peers)) is not None:
             target_bytes = np.where(is_split, buffered_bytes, target_bytes)
-        links.record_report(values, is_split, debits, np.where(is_grouped, 0.0, target_bytes), now)
+        if self.groups.has_groups:
+            # A link in a group also stops growing while other links take the group's key, or while no round needs it.
+            target_bytes = np.where(np.isfinite(self.groups.get_lowest_rates(hospital_id, peers)), 0.0, target_bytes)
+        links.record_report(values, is_split, debits, target_bytes, now)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
         """Count the links as failed until the hospital's next report."""
@@ -309,17 +316,8 @@ class StockTable:
         # Links to other hospitals go to an extra column, which is then dropped.
         positions = np.full(max(hospital_ids, default=0) + 2, count)
         positions[hospital_ids] = np.arange(count)
-        # Stock, rate, capacity, whether the link is reported, its usage, whether it is split, and then its imbalance.
-        has_split_link = any(links.is_split.any() for links in reports.values())
-        values = np.zeros((7 if has_split_link else 5, hub_count, count + 1))
-        for row, links in reports.items():
-            loss = links.decay_rates * (min(now - links.reported_at, self.max_report_age_s) + DRAW_DELAY_S)
-            pools = np.maximum(links.pool_bytes - loss, 0)
-            columns = positions.take(links.peer_ids, mode="clip")
-            values[:3, row, columns] = pools[0] + pools[1], links.rates, links.capacity_bytes
-            values[3, row, columns], values[4, row, columns] = 1, links.usages_s
-            if has_split_link:
-                values[5:, row, columns] = links.is_split, (pools[1] - pools[0]) * links.is_split
+        values = self._fill_matrices(reports, positions, (hub_count, count), now)
+        has_split_link = len(values) > 5
         ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
         rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
         rows, columns = rows[rows < hub_count], columns[rows < hub_count]
@@ -333,6 +331,36 @@ class StockTable:
         )
         network = self.groups.add_groups(replace(network, usages_s=matrices[4]), job)
         return replace(network, is_split=matrices[5] > 0, imbalance_bytes=matrices[6]) if has_split_link else network
+
+    def _fill_matrices(
+        self, reports: Mapping[int, _ReportedLinks], positions: Indexes, shape: tuple[int, int], now: float
+    ) -> Floats:
+        """Return stock, rate, capacity, whether a link is reported, and its usage, for the rows of `reports`.
+
+        If any link is split, two more matrices say which, and hold the imbalance.
+        """
+        row_count, column_count = shape
+        if not reports:
+            return np.zeros((5, row_count, column_count + 1))
+        items = reports.values()
+        lengths = [len(links.peer_ids) for links in items]
+        columns = positions.take(np.concatenate([links.peer_ids for links in items]), mode="clip")
+        known = np.flatnonzero(columns < column_count)
+        rows, columns = np.repeat(list(reports), lengths)[known], columns[known]
+
+        def gather(name: str) -> Floats:
+            gathered: Floats = np.concatenate([getattr(links, name) for links in items], axis=-1).take(known, axis=-1)
+            return gathered
+
+        ages_s = [min(now - links.reported_at, self.max_report_age_s) + DRAW_DELAY_S for links in items]
+        pools = np.maximum(gather("pool_bytes") - gather("decay_rates") * np.repeat(ages_s, lengths)[known], 0)
+        layers = [pools[0] + pools[1], gather("rates"), gather("capacity_bytes"), 1.0, gather("usages_s")]
+        if (is_split := gather("is_split")).any():
+            layers += [is_split, (pools[1] - pools[0]) * is_split]
+        values, indexes = np.zeros((len(layers), row_count, column_count + 1)), rows * (column_count + 1) + columns
+        for matrix, layer in zip(values, layers, strict=True):
+            matrix.reshape(-1)[indexes] = layer
+        return values
 
     def get_peak_rates(self, hospital_ids: list[int], hub_count: int) -> Floats | None:
         """Return the highest reported rate from each of the sorted `hospital_ids` to each hub, or None without any.
