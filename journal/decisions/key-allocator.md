@@ -26,7 +26,11 @@ Stopping the small job meanwhile makes its gaps as long, and wastes the links th
 | It is skipped until every reserved pool has the key, and the job sleeps for half of that time | 12 | 8 | 21 | 43 |
 
 I had expected the last step to lose the rounds that other holders would have allowed. It lost 0.3% in `cohorts` (164,400 against 164,940) and nothing in `consortium`.
-The whole simulation then takes 3 to 7% of a core, and 19% with 128 jobs. No run had many jobs on 1,000 hospitals.
+The whole simulation then takes 3 to 7% of a core, and 19% with 128 jobs. A simulated `national` is on time in every interval. A plan there takes 10 to 20 ms, and all decisions 5% of a core.
+Its shares first took 55 ms every 3 s; filling only the pools that can be exhausted leaves 24 ms.
+
+In `jobs_unlimited_key`, planning is 14% of the leader's thread and stock reports 6%, with no function above 2%. Building a network from concatenated reports saved 10 to 20% of a plan,
+and skipping the groups and directions that do not exist a third of a report (`scheduler_cost.py`, 40 and 1,000 hospitals). That is about 3% of the thread.
 
 ## Real clusters
 

@@ -65,3 +65,5 @@ Before, 21 mixes missed an interval, 7 of them below sigma 0.6. Now 8 do, all at
 No large round was lost. The misses of the second run came from overload: 29 paced rounds had their key and opened within a second, and the key servers timed out. Their openings are now spread.
 
 **Tried and dropped.** Under overload, paced rounds opened without members that a large round kept busy or silent. Awaiting those for a quarter of the interval also made every round await a site with a slow line.
+
+**Margins end in two steps.** At first a job lost both margins once its key took 70% of its interval. The round across the trunk of `shared_capacity` then had one spare while sites hang in pairs, so the margin of one failure now lasts until 90%.

@@ -165,7 +165,7 @@ def test_large_paced_job_is_on_time_on_very_uneven_links(sigma):
     assert count_rounds_by_interval(simulation, large) == [1] * 3
 
 
-@pytest.mark.parametrize(("key_s", "expected_spare_count"), [(0.2, 2), (2, 4)])
+@pytest.mark.parametrize(("key_s", "expected_spare_count"), [(0.2, 2), (2, 4), (3.3, 2)])
 def test_paced_round_keeps_more_spares_after_a_quiet_time_if_it_cannot_be_repeated(key_s, expected_spare_count):
     jobs = [create_job("paced", key_s, interval_s=2), create_job("unpaced", 2)]
     simulation = simulate(jobs, 90, create_rates(32))
