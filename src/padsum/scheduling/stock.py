@@ -79,8 +79,7 @@ class _Reservation:
         """Return the bytes by direction. `is_split` is None if no link is."""
         rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
         pad_bytes = self.pad_bytes if is_split is None else np.where(is_split, self.split_pad_bytes, self.pad_bytes)
-        debits: Floats = rows.take(peer_ids, axis=1, mode="clip") * pad_bytes
-        return debits
+        return np.multiply(rows.take(peer_ids, axis=1, mode="clip"), pad_bytes, dtype=np.float64)
 
 
 class _ReportedLinks:
