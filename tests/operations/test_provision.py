@@ -107,10 +107,21 @@ def test_edited_roster_is_refused(directory):
         load_hospital_config(directory / "hospital-0")
 
 
-def test_readable_secret_is_refused(directory):
-    (directory / "hospital-0" / "signing.key").chmod(0o640)
-    with pytest.raises(ConfigError, match=r"signing\.key has mode=640"):
+@pytest.mark.parametrize("mode", [0o640, 0o660, 0o460, 0o444, 0o404])
+def test_readable_secret_is_refused(directory, mode):
+    (directory / "hospital-0" / "signing.key").chmod(mode)
+    with pytest.raises(ConfigError, match=rf"signing\.key has mode={mode:o}"):
         check_secret_permissions(load_hospital_config(directory / "hospital-0"))
+
+
+def test_secrets_are_accepted_as_kubernetes_mounts_them(directory, tmp_path_factory):
+    bundle_directory, volume_directory = directory / "hospital-0", tmp_path_factory.mktemp("volume")
+    public_key = load_hospital_config(bundle_directory).load_signer().public_key
+    for path in (bundle_directory / "signing.key", bundle_directory / "tls" / "private-key.pem"):
+        path.symlink_to(path.rename(volume_directory / path.name))
+        path.chmod(0o440)
+    check_secret_permissions(config := load_hospital_config(bundle_directory))
+    assert config.load_signer().public_key == public_key
 
 
 def test_enrolled_hospital_keeps_its_private_keys_at_the_site(tmp_path):

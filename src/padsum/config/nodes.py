@@ -389,13 +389,18 @@ def _read_dashboard_token(bundle_directory: Path) -> str:
 
 
 def check_secret_permissions(config: NodeConfig) -> None:
-    """Raise ConfigError if a user other than the owner has access to a secret of the bundle."""
+    """Raise ConfigError unless each secret of the bundle is owner-only or has mode 0440.
+
+    Kubernetes mounts a secret with that mode, owned by root, and grants access to the pod through `fsGroup`.
+    """
     directory = config.bundle_directory
     paths = [directory / SIGNING_KEY_FILE_NAME, directory / DASHBOARD_TOKEN_FILE_NAME]
     paths += [get_credentials(directory / name).private_key_path for name in TLS_DIRECTORY_NAMES]
     for path in filter(Path.exists, paths):
-        if (mode := path.stat().st_mode & 0o777) & 0o077:
-            raise ConfigError(f"{path} has mode={mode:03o}; a secret must be owner-only: chmod -R go= {directory}")
+        if (mode := path.stat().st_mode & 0o777) & 0o077 and mode != 0o440:
+            raise ConfigError(
+                f"{path} has mode={mode:03o}; a secret must be owner-only or have mode=440: chmod -R go= {directory}"
+            )
 
 
 def check_bundle_owner(bundle_directory: Path) -> None:

@@ -187,7 +187,7 @@ def _check_secrets(config: NodeConfig) -> Outcome:
         config.load_signer()
     if isinstance(config, CoordinatorConfig):
         config.load_dashboard_token()
-    return "ok", "present and owner-only"
+    return "ok", "present, and owner-only or of mode 0440"
 
 
 def _check_disk(config: NodeConfig) -> Outcome:
