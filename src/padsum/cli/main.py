@@ -128,5 +128,9 @@ def main() -> None:
     try:
         create_app(*sys.argv[1:2])(prog_name="padsum")
     except (PadsumError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        import logging
+
+        from padsum.launcher.logs import add_journal_priority
+
+        print(add_journal_priority(f"error: {error}", logging.ERROR), file=sys.stderr)
         sys.exit(2 if isinstance(error, ConfigError) else 1)

@@ -2,13 +2,35 @@
 
 import json
 import logging
+import os
 import sys
+import syslog
 from datetime import UTC, datetime
 
 from padsum.clock import get_monotonic_time
 
 REPEAT_PERIOD_S = 60.0
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+_PRIORITIES = {
+    logging.CRITICAL: syslog.LOG_CRIT,
+    logging.ERROR: syslog.LOG_ERR,
+    logging.WARNING: syslog.LOG_WARNING,
+    logging.INFO: syslog.LOG_INFO,
+}
+
+
+def add_journal_priority(text: str, level: int) -> str:
+    """If standard error is journald's stream, prefix each line with the priority of `level`, as in sd-daemon(3).
+
+    A child process inherits JOURNAL_STREAM also if its standard error is a file, so systemd.exec(5) says to compare.
+    """
+    if (journal_stream := os.environ.get("JOURNAL_STREAM")) is None:
+        return text
+    status = os.fstat(sys.stderr.fileno())
+    if journal_stream != f"{status.st_dev}:{status.st_ino}":
+        return text
+    priority = next((value for min_level, value in _PRIORITIES.items() if level >= min_level), syslog.LOG_DEBUG)
+    return "\n".join(f"<{priority}>{line}" for line in text.split("\n"))
 
 
 class JsonFormatter(logging.Formatter):
@@ -29,7 +51,7 @@ class JsonFormatter(logging.Formatter):
         fields |= {name: value for name, value in vars(record).items() if name not in _STANDARD_RECORD_FIELDS}
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)
-        return json.dumps(fields, default=str)
+        return add_journal_priority(json.dumps(fields, default=str), record.levelno)
 
 
 class RepeatFilter(logging.Filter):
