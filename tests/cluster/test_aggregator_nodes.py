@@ -35,7 +35,10 @@ def list_problems(status):
 
 
 def read_metrics(bundle_directory):
-    with urllib.request.urlopen(f"http://{load_aggregator_config(bundle_directory).metrics_address}/metrics") as reply:
+    address = load_aggregator_config(bundle_directory).metrics_address
+    with urllib.request.urlopen(f"http://{address}/live") as reply:
+        assert reply.read() == b"ok\n"
+    with urllib.request.urlopen(f"http://{address}/metrics") as reply:
         families = text_string_to_metric_families(reply.read().decode())
         return {sample.name: sample.value for family in families for sample in family.samples}
 

@@ -48,6 +48,11 @@ def test_data_needs_the_token_and_is_read_only(cluster, path):
 
 
 @pytest.mark.parametrize("coordinator_id", range(3))
+def test_liveness_needs_no_token(cluster, coordinator_id):
+    assert get_path(cluster, coordinator_id, "/live", token="") == "ok\n"
+
+
+@pytest.mark.parametrize("coordinator_id", range(3))
 def test_every_coordinator_serves_the_leaders_view(cluster, coordinator_id):
     def get_complete_snapshot():
         snapshot = json.loads(get_path(cluster, coordinator_id, "/api/snapshot"))

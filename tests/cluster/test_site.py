@@ -69,6 +69,8 @@ def test_site_approves_pauses_refuses_and_leaves_behind_a_proxy(tmp_path):
         status = check_abstention("paused")
 
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{status.metrics_port}/live") as response:
+            assert response.read() == b"ok\n"
         with opener.open(f"http://127.0.0.1:{status.metrics_port}/metrics") as response:
             metrics = {item.name: item.samples for item in text_string_to_metric_families(response.read().decode())}
         assert metrics["padsum_site_updates"][0].value == status.update_count > 0

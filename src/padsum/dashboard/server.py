@@ -20,7 +20,7 @@ from padsum.dashboard.history import HISTORY_LIFETIME_S, build_history
 from padsum.dashboard.metrics import render_metrics
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
-from padsum.transport.http import create_json_response, serve_application
+from padsum.transport.http import LIVENESS_PATH, create_json_response, send_liveness, serve_application
 from padsum.transport.tls import create_server_context
 
 MAX_REQUEST_BYTES = 1024
@@ -61,11 +61,12 @@ def create_application(
         for path in (resources.files("padsum.dashboard") / "static").iterdir()
         if (content_type := CONTENT_TYPES.get(path.name.rpartition(".")[2]))
     }
+    public_paths = {*static_files, LIVENESS_PATH}
 
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "").encode(errors="replace")
-        if request.path not in static_files and not hmac.compare_digest(given, f"Bearer {token}".encode()):
+        if request.path not in public_paths and not hmac.compare_digest(given, f"Bearer {token}".encode()):
             raise web.HTTPUnauthorized(
                 text="the dashboard token is missing or wrong", headers={"WWW-Authenticate": "Bearer"}
             )
@@ -98,7 +99,7 @@ def create_application(
 
     application = web.Application(middlewares=[check_token], client_max_size=MAX_REQUEST_BYTES)
     handlers: dict[str, Handler] = {"/api/snapshot": send_snapshot, "/api/history": send_history}
-    handlers |= {"/health": send_health, "/metrics": send_metrics}
+    handlers |= {"/health": send_health, "/metrics": send_metrics, LIVENESS_PATH: send_liveness}
     application.add_routes(web.get(path, handler) for path, handler in handlers.items())
     application.add_routes(web.get(path, send_file) for path in static_files)
     return application

@@ -14,7 +14,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
 from padsum.hospital.daemon_port import announce_daemon_port
 from padsum.hospital.status import DaemonStatus, build_site_status, get_status_path
-from padsum.transport.http import serve_application
+from padsum.transport.http import LIVENESS_PATH, send_liveness, serve_application
 
 # By hospital ID. They end where the ports of local clusters begin.
 DEFAULT_PORTS = range(9700, 10_000)
@@ -58,6 +58,7 @@ async def serve_monitoring(
 
     application, path = web.Application(middlewares=[_check_request]), get_status_path(config)
     application.add_routes([web.get("/metrics", get_metrics), web.get(path, get_status), web.post(path, flush_models)])
+    application.router.add_get(LIVENESS_PATH, send_liveness)
     if port is None:
         port = DEFAULT_PORTS[config.hospital_id] if config.hospital_id < len(DEFAULT_PORTS) else 0
     async with contextlib.AsyncExitStack() as stack:

@@ -13,7 +13,7 @@ from prometheus_client.registry import Collector
 from padsum.aggregator.daemon import run_aggregator
 from padsum.config.nodes import AggregatorConfig
 from padsum.errors import PadsumError
-from padsum.transport.http import serve_application
+from padsum.transport.http import LIVENESS_PATH, send_liveness, serve_application
 from padsum.transport.pem import read_certificate
 
 BIND_RETRY_S = 60.0
@@ -51,7 +51,7 @@ async def _serve_metrics(config: AggregatorConfig, get_metrics: Callable[[], dic
 
     while True:
         application = web.Application()
-        application.router.add_get("/metrics", send_metrics)
+        application.add_routes([web.get("/metrics", send_metrics), web.get(LIVENESS_PATH, send_liveness)])
         try:
             async with serve_application(application, config.metrics_address, None, "metrics_address"):
                 await asyncio.Event().wait()

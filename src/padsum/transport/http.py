@@ -14,6 +14,7 @@ from padsum.transport.tls import Address
 
 KEEPALIVE_TIMEOUT_S = 3600.0
 SHUTDOWN_TIMEOUT_S = 0.5
+LIVENESS_PATH = "/live"
 # The limits for clients without a certificate. A browser adds the cookies of every other program on the host.
 MAX_ANONYMOUS_REQUEST_BYTES = 16 * 1024
 ANONYMOUS_REQUEST_TIMEOUT_S = 50.0
@@ -79,6 +80,11 @@ def _limit_requests(server: web.Server) -> ProtocolFactory:
 
 def create_json_response(message: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(message), status=status, content_type="application/json")
+
+
+async def send_liveness(_: web.Request) -> web.Response:
+    """Show only that the event loop runs. A restart repairs neither a lost majority nor a shortage of key."""
+    return web.Response(text="ok\n")
 
 
 @contextlib.asynccontextmanager
