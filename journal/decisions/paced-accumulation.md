@@ -67,3 +67,17 @@ No large round was lost. The misses of the second run came from overload: 29 pac
 **Tried and dropped.** Under overload, paced rounds opened without members that a large round kept busy or silent. Awaiting those for a quarter of the interval also made every round await a site with a slow line.
 
 **Margins end in two steps.** At first a job lost both margins once its key took 70% of its interval. The round across the trunk of `shared_capacity` then had one spare while sites hang in pairs, so the margin of one failure now lasts until 90%.
+
+## The first large round
+
+With the openings spread, a further run at load 55 had 168,500 weighted updates/h, 99.3% on time and 95.8% for the worst job. But the first large round opened 83 s into its interval and took 11 s.
+Thirteen small rounds had gone before it, whose intervals end 6 s earlier and which take a second each. A job's deadline is therefore now the start of its interval's last quarter, and the end only once that has passed.
+
+| Deadline before the interval's end | The simulated first large round ends at | Random mixes with a missed interval, of 40 |
+|---|---|---|
+| None | 75% | 8 |
+| A quarter of the interval | 69 to 71% | 11 |
+| A quarter of the key's period | 71 to 75% | 10 |
+| An eighth of it | 75 to 78% | 10 |
+
+This is a trade. The further misses are in mixes near overload, on uneven links with a pool per direction. The margin was chosen because that round cannot be repeated, and overload lengthens it most.

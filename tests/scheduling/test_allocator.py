@@ -146,6 +146,14 @@ def test_large_paced_round_opens_early_enough_for_a_repetition_and_stops_no_unpa
     assert get_longest_gap(simulation, "small") < 15
 
 
+def test_large_round_precedes_a_small_one_whose_interval_ends_slightly_earlier():
+    large, small = create_job("large", 22, interval_s=60, start_s=3), create_job("small", 8, interval_s=30)
+    simulation = simulate([large, small], 63)
+
+    assert [item.job_name for item in simulation.rounds[:3]] == ["small", "large", "small"]
+    assert count_rounds_by_interval(simulation, small) == [1, 1]
+
+
 def test_key_for_a_later_interval_leaves_room_in_a_small_store():
     """The links hold 12 s of key, and the paced rounds take more than that together."""
     paced = [create_job(str(index), 4, interval_s=40) for index in range(4)]

@@ -27,7 +27,7 @@ MIN_RATE_FRACTION = 0.05
 
 
 class Priority(IntEnum):
-    WITHIN_SHARE = 0  # paced jobs that ask for at most their max-min fair share, by the end of their interval
+    WITHIN_SHARE = 0  # paced jobs that ask for at most their max-min fair share, by deadline
     ABOVE_SHARE = 1  # the other paced jobs, by virtual time
     UNPACED = 2  # by virtual time
 
@@ -56,7 +56,11 @@ class _Job:
         return 0.0 if demand is None else demand.total_bytes / self.weight
 
     def get_rank(self, now: float) -> tuple[Priority, float, float, str]:
-        deadline = self.scheduler.grid.get_end(max(now, self.scheduler.due_at))
+        grid = self.scheduler.grid
+        ends_at = grid.get_end(max(now, self.scheduler.due_at))
+        # A long interval goes with long rounds. Once a job has missed its margin, it must not cost others theirs.
+        needed_at = ends_at - ACCUMULATION_FRACTION * grid.interval_s
+        deadline = needed_at if now < needed_at else ends_at
         return self.priority, deadline if self.priority is Priority.WITHIN_SHARE else 0, self.virtual_time, self.job_id
 
 
