@@ -27,7 +27,7 @@ def _shift_left(values: NDArray[np.uint8], bit_count: int) -> NDArray[np.uint8]:
 def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
     """`values` is a vector. Bits beyond `bit_width` must be zero."""
     byte_count, bit_count = divmod(bit_width, 8)
-    parts = [(values >> 8 * index).astype(np.uint8).tobytes() for index in range(byte_count)]
+    parts = [(values >> 8 * index if index else values).astype(np.uint8).data for index in range(byte_count)]
     if bit_count:
         fields = np.zeros((8, -(-len(values) // 8)), np.uint8)
         fields.reshape(-1)[: len(values)] = values >> 8 * byte_count if byte_count else values
@@ -37,7 +37,8 @@ def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
             rows[row] |= _shift_left(field, shift)
             if shift + bit_count > 8:
                 rows[row + 1] = field >> 8 - shift
-        parts.append(rows.tobytes())
+        del fields, field
+        parts.append(rows.reshape(-1).data)
     return b"".join(parts)
 
 
