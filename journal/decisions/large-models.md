@@ -17,6 +17,15 @@ From 500,000 values on, a hospital quantizes, masks, converts pads, responds and
 
 Half of the simulation's `--cohorts` seeds run all arithmetic this way. The copy of an upload into its frame and the hash of the sent record remain on the loop.
 
+With 12 hospitals, an unpaced job of 12 million parameters ran beside one of 150,000 at `interval_s=1`. These are three alternating runs of 45 s, on 32 cores at a load of 25 to 50:
+
+| Arithmetic | Small job's rounds | Its longest gap, s | On time | Large job's rounds |
+|---|---|---|---|---|
+| On the loop | 38, 33, 42 | 2.8, 3.9, 2.0 | 73%, 64%, 84% | 19, 16, 22 |
+| In threads | 43, 42, 44 | 2.0, 2.3, 1.4 | 84%, 84%, 82% | 17, 14, 23 |
+
+The coordinators still add and merge uploads on their loops, which is the likely cause of the remaining misses.
+
 ## Memory
 
 Figures are bytes per parameter at the peak, from `tracemalloc` with 12 hospitals and 12 or 36 million parameters. They add up to more than the RSS, since zero pages count.
@@ -37,8 +46,18 @@ What `tracemalloc` did not show was glibc's heap. With 45 million parameters, a 
 A trim after each large transfer was not enough: at 86 million, hospitals took 1,414 MB, the leader 1,713 and the followers, which added the uploads, 2,056.
 A process that sees a round of 2^25 values now lowers its mmap threshold from 32 to 4 MiB, which took that hospital from 808 to 657 MB.
 
-An aggregator keeps each upload until the list is committed: 1.2 bytes per parameter and hospital. In two of six runs at a load above 100 on 32 cores, the hospitals were not spread before the first round, and the leader took 26 in all.
-The run that logged the cause had lost both links to the followers at that moment. Spilling uploads to disk would bound this, but aggregators keep nothing on disk.
+An aggregator keeps each upload until the list is committed: 1.2 bytes per parameter and hospital. Spilling them to disk would bound this, but aggregators keep nothing on disk.
+In several runs, the hospitals were not spread before the first round. The first guess was an overloaded machine. In fact the leader stalled while it encoded the first snapshot, and the followers' aggregators disconnected,
+since the links' timeouts grew only with the first round. They now grow with a large job's first offer, and the next four runs were spread in time.
+
+| Peak RSS in MB, one run each unless stated | Hospital | Leader | Follower |
+|---|---|---|---|
+| 86 million, before the lower mmap threshold | 1,414 | 1,713 | 2,056 |
+| 86 million, with it; the first round went through the leader | 1,134 | 2,388 in that round, and about 1,525 in the next | 1,796 |
+| 45 million, final | 691 | 848 | 1,094 |
+
+The final code has not run at 86 million. Scaled from 45 million, its leader takes 1,550 MB, and a follower with half of the uploads 2,010.
+A model of 100 million parameters with Adam, 1.2 GB, was started, replicated, stored at a hospital and exported, without a round. Its start took the leader six copies; the request is now read without one of them.
 
 ## Limits
 
