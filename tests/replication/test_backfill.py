@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.monitoring.server_problems import find_coordinator_problems
 from padsum.coordinator.round_log import RoundStore
 from padsum.replication import segments
 from padsum.replication.backfill import Backfill, copy_segments
@@ -16,6 +17,7 @@ from padsum.replication.segments import encode_frame, split_frames
 from padsum.replication.transfer import copy_log, serve_fetch
 from tests.replication.test_store import append_entries
 from tests.support import replicas
+from tests.support.statuses import create_status
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.usefixtures("short_segments")
@@ -196,3 +198,11 @@ async def test_source_refuses_segments_that_it_has_not_committed(tmp_path):
         await store.probe_disk()
         with pytest.raises(ReplicationError, match="has not committed the entry with index=32"):
             await copy_segments(store, LocalSource(source), 32, source.snapshots[-1].position, None)
+
+
+def test_status_warns_against_replacing_another_disk():
+    replication = create_status().replication
+    statuses = (*replication.replicas[:2], replace(replication.replicas[2], deferred_entry_count=9000))
+    (problem,) = find_coordinator_problems(create_status(replication=replace(replication, replicas=statuses)))
+    assert (problem.cause, problem.subject) == ("coordinator_history", "coordinator-2")
+    assert "9,000 old log entries" in problem.summary
