@@ -5,14 +5,14 @@ At 300,000, the first job list without an index took 68 s, and `padsum prune` fa
 
 ## Roofline
 
-A round has two entries, 1.7 KB together with the segment headers of 200 jobs, and one aggregate.
+A round has two entries, 2.1 KB together with the segment headers of 200 jobs, and one aggregate.
 
 | For 1,000,000 rounds | Bound | Time |
 |---|---|---|
 | Aggregates of 100 KB, unpruned | 100 GB at 1 Gbit/s | 800 s |
 | Aggregates of 64 bytes | a file each: 4 GB of blocks at 300 MB/s, plus 1,000,000 creations and reads | over 30 s (estimated) |
 | Decoding and applying 2,000,000 entries | Python, one core | minutes |
-| The log's bytes | 1.7 GB at 1 Gbit/s | 14 s |
+| The log's bytes | 2.1 GB at 1 Gbit/s | 17 s |
 | 3,906 segments, each written durably | 1.7 ms each, measured | 7 s |
 
 So no copy of everything can meet the target, however fast its code is. The log alone can, if nothing decodes it.
@@ -35,7 +35,7 @@ The range of deferred entries is durable before the segments are, so a crash can
 
 **What is verified.** The joiner checks each frame's CRC, and hashes each entry's stored bytes against the next one's `previous_hash`. The source must contain the
 requested entry and have committed the segments. The joiner no longer derives the state in each header, but takes the source's, which only a CRC covers, as on its own disk.
-It replays the last segment of each batch, and the scrubber later replays all. Any failure falls back to the next source, and then to the copy by records.
+The scrubber later replays every segment. Any failure falls back to the next source, and then to the copy by records.
 
 **One fsync per segment, not one `syncfs` per batch.** A crash during the latter could leave a gap before a later segment, and a start reads only the log's end.
 
@@ -44,8 +44,38 @@ It replays the last segment of each batch, and the scrubber later replays all. A
 **The prune** had a total timeout of 120 s, which a first indexing exceeded; the client then reported the missing reply as a missing leader. It now has an idle timeout, and a silent leader is named as such.
 Its plan also walked every index row after the requested round, which is now a bisection.
 
+## Figures
+
+`python -m benchmarks.long_log --rounds N`: 16 hospitals, 200 ended jobs of 40 hospitals, unpruned aggregates of 64 bytes. These are single runs on 32 cores
+that other programs kept at a load of 40 to 85, so the wall times are upper bounds. The first column is from before the last two changes below.
+
+| Seconds | 1,000,000 rounds | 150,000 | 30,000 |
+|---|---|---|---|
+| Launch to first saved round | 7.9 | 5.7; 7.5 | |
+| Job list and status after the start | 0.8; 0.13 | 0.6; 0.05 | |
+| Leader kill to two saved rounds | 2.3 | 1.7; 2.0 | 3.6 |
+| Empty replica until it votes | 74 | 12.6; 17.4 | 6.3 |
+| Its CPU time until then | 44 | 7.4; 7.6 | 3.0; 3.8 |
+| Its first job list, as the leader | 0.5 | 0.5; 1.1 | 1.1 |
+| Its backfill, as the leader | not timed | 153, at 2.5 instead of 5 rounds/s | |
+| Prune of 1% of the rounds | 1.0 | 1.3; 0.8 | 1.4 |
+| Prune of all 200 jobs | 61 | 28; 62 | 29, then 13 |
+
+| Change | Its own gain |
+|---|---|
+| The state after a batch from the next segment's header, not from a replay | 35 ms per batch of 8 MB: 9 s of CPU time at 1,000,000 rounds (calculated) |
+| A prune reads four jobs' checkpoints at a time | 29 s to 13 s for 200 jobs. It grows with the jobs that it prunes, not with the log |
+
+The scan takes 2 to 3 ms per segment of 540 KB, against 35 ms to decode and apply it, and 0.5 ms for the CRC and SHA-256 of its bytes alone. It is 45% of the joiner's profile; TLS and copies are most of the rest.
+
+**Not fixed: each header repeats the costs of all ended jobs,** 131 KB of that segment after 100 jobs. Compression would only lower the slope. Referring to an earlier header would end
+the segments' independence, on which a start, a repair and this copy rely. The costs have to leave the log's state.
+
 ## What failed
 
+- Searching a frame for the previous hash, instead of decoding that field, gained nothing: 2.7 against 2.1 ms.
 - The first backfill took 512 entries per step under the store's lock. Each step ends in a `syncfs`, which took 0.5 s on a busy disk: 39 s for 20,000 rounds, during which the replica's appends waited.
   It now takes 8,192, and excludes only a prune's deletions.
 - A prune that arrives during the backfill finds its checkpoint absent. The search for an earlier one would have read the whole log once per job, so it stops at a deferred checkpoint, which the scrubber fetches.
+
+100 long simulation seeds with segments of 2 entries and deferral from 3 on found no violation. They reached it rarely: 55 batches in all.
