@@ -1,4 +1,4 @@
-"""Print, for each part of a bench run that has kept its history, its rounds, their duration and the busy cores."""
+"""Print the timeline of a one-machine bench run that has kept its history: rounds, durations and busy cores."""
 
 import argparse
 import json

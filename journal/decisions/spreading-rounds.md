@@ -39,3 +39,19 @@ reads. Idle connections to the key servers seemed to expire between paced rounds
 
 **Question.** One machine cannot show whether the remaining misses come from its 32 cores or from the leader's one thread. It has neither real delay nor real power loss.
 Does `national` stay on time, and lose nothing, across three regions, with a power loss at the leader and the loss of a region?
+
+One run of `c5a846dd`, at full length, on 17 virtual machines with 104 cores and large packets: 5 for the coordinators, 3 for the key servers and 9 for the hospitals.
+The regions were 40, 60 and 80 ms apart. Beside the scenario's faults, the leader's machine lost power at 151 s, with its unsynced writes, and returned 20 s later.
+From 306 s to 361 s, one region was cut off: a coordinator, two key servers, 16 hubs and a third of the hospitals.
+
+| | |
+|---|---|
+| Violations | None in 591 saved rounds and 6 million pads; no evidence was missing |
+| On time before the region's loss | 490 of 496 intervals, 98.8%; the worst job missed one |
+| On time during it | 0 of 95: the report counts the cut-off hospitals as eligible, so no round can list 90%. 95 rounds were saved meanwhile |
+| Abandoned | 12, all open when a leader failed |
+| Longest gap | 29.5 s, between two intervals; the region's loss stopped the saves for about 10 s |
+| Starting the 100 jobs | 30 s |
+
+So with enough cores, the first interval has 2 misses instead of 21 or more. On one machine, the 32 cores bind in that interval: it has the rounds' usual 750 CPU-s,
+and also delivers, verifies and stores 8,000 first models.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 import shutil
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -31,15 +32,15 @@ def test_leader_is_asked_first_but_cannot_withhold_the_roster(tmp_path, monkeypa
             raise CoordinatorsUnavailableError("no coordinator answers")
         return dict.fromkeys(client.coordinators)
 
-    def post_roster(session, url, **options):
+    def post_roster(session, method, url, **options):
         recipients.append("key server")
-        return contextlib.nullcontext()
+        return contextlib.nullcontext(AsyncMock())
 
     recipients = []
     provision_federation(Federation(hospital_count=11), tmp_path)
     monkeypatch.setattr(OperatorClient, "change_roster", change_roster)
     monkeypatch.setattr(OperatorClient, "call_all", call_all)
-    monkeypatch.setattr(aiohttp.ClientSession, "post", post_roster)
+    monkeypatch.setattr(aiohttp.ClientSession, "request", post_roster)
 
     rosters.publish_roster(tmp_path / "operator-admin", print)
 

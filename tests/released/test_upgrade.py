@@ -332,8 +332,8 @@ def test_upgraded_sites_confirm_the_log_while_a_coordinator_is_down(recording, n
     release.run_command("job pause federation")
     nodes.stop(server_names)
     nodes.start([name for name in server_names if name != "coordinator-2"])
-    expected_text = "waiting for 2 hospitals of this release to compare"
-    wait_until(lambda: expected_text in json.dumps(get_status(nodes.directory)), "the log is unverified")
+    expected_text = "start or upgrade the hospitals, since only those of this release count"
+    wait_until(lambda: expected_text in json.dumps(get_status(nodes.directory)), "the coordinators await the sites")
 
     upgrade_sites(release, nodes)
     continue_ended_job(nodes)

@@ -208,7 +208,10 @@ def _describe_hidden_change(quorum: Quorum, reports: Sequence[Report], evidence:
             f"ones may have disks from before that change; {FORCE_HINT}"
         )
     if not evidence.has_quorum:
-        return f"waiting for {absent} or for the hospitals, because the other coordinators have restarted; {FORCE_HINT}"
+        return (
+            f"waiting for {absent} or for the hospitals, because the other coordinators have restarted; start or "
+            f"upgrade the hospitals, since only those of this release count. {FORCE_HINT}"
+        )
     return None
 
 
