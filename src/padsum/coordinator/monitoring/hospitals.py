@@ -107,7 +107,7 @@ def _describe_hospital(
         state = "silent"
     elif abstention is not None:
         state = abstention
-    elif report is None and session.is_accepted and has_ended:
+    elif (refusal and refusal.problem) or (report is None and session.is_accepted and has_ended):
         state = "idle"
     elif report is None or not is_live:
         state = "catching up"
