@@ -10,7 +10,7 @@ import pytest
 from padsum.datapath.routes import LARGE_ROSTER_SIZE
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
-OPTIONAL_PACKAGE_NAMES = {"matplotlib", "torch", "timm", "flwr", "sklearn"}
+OPTIONAL_PACKAGE_NAMES = {"matplotlib", "torch", "timm", "flwr", "sklearn", "transformers"}
 # tests/protocol/test_control_traffic.py runs control_scale.
 SMALLEST_RUNS = [
     "key_bound --seeds=1 --set=duration_s=20 scenarios/shared_hubs.toml",

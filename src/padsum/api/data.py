@@ -20,6 +20,7 @@ def import_data(
     keep_images: bool = False,
     image_size: int | None = None,
     stable_patient_ids: PathLike | None = None,
+    device: str = "cpu",
     worker_count: int = 1,
     **options: Any,
 ) -> "ImportReport":
@@ -46,5 +47,6 @@ def import_data(
         keep_images=keep_images,
         image_size=image_size,
         patient_secret=None if stable_patient_ids is None else load_patient_secret(Path(stable_patient_ids)),
+        device=device,
         worker_count=worker_count,
     )

@@ -79,7 +79,7 @@ def import_data(
     source: SourceArgument,
     output_directory: Annotated[Path, typer.Option("--output", help="The data set directory, for learning.data.")],
     backbone: Annotated[
-        str, typer.Option(help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE], or embeddings:NAME for embeddings.")
+        str, typer.Option(help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE], hf:MODEL[@SIZE] or embeddings:NAME.")
     ] = "builtin",
     labels_path: LabelsOption = None,
     label_names: LabelOption = None,
@@ -123,6 +123,7 @@ def import_data(
         bool, typer.Option("--keep-images", help="Store resized images, for models on pixels.")
     ] = False,
     image_size: Annotated[int | None, typer.Option(help="The side of a kept image. Default: the backbone's.")] = None,
+    device: Annotated[str, typer.Option(help="cpu, or for a timm: or hf: backbone cuda or cuda:INDEX.")] = "cpu",
     worker_count: WorkersOption = None,
 ) -> None:
     """Embed labelled images into a data set. Run it again to resume, or after adding images."""
@@ -141,6 +142,7 @@ def import_data(
             keep_images=keep_images,
             image_size=image_size,
             patient_secret=None if bundle_directory is None else load_patient_secret(bundle_directory),
+            device=device,
             worker_count=worker_count,
             report_progress=report_progress,
         )

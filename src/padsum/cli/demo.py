@@ -28,7 +28,7 @@ def run_demo(
         str,
         typer.Option(
             "--backbone",
-            help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE] or embeddings:NAME. An imported data set keeps its own.",
+            help="builtin, onnx:FILE, timm:MODEL, hf:MODEL or embeddings:NAME. An imported data set keeps its own.",
         ),
     ] = "builtin",
     dropout_count: Annotated[

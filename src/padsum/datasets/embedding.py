@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.cache import EmbeddingCache
+from padsum.datasets.devices import CPU
 from padsum.datasets.images import DecodedImage, decode_image, read_image_file
 from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
@@ -27,6 +28,7 @@ from padsum.resources import get_available_memory, get_whole_core_count
 _BATCH_SIZE: Final = 32
 _MIN_ITEMS_PER_WORKER: Final = 64
 _WORKER_MARGIN_BYTES: Final = 300 * 2**20  # For one decoded radiograph and a batch of activations.
+_MAX_GPU_WORKER_COUNT: Final = 4  # Each has its own copy of the backbone on the GPU.
 _CHECK_IMAGE_SIZE: Final = 96
 
 
@@ -51,6 +53,7 @@ class EmbeddingTarget:
     backbone_identity: str
     cache_path: Path | None = None
     kept_image_size: int | None = None
+    device: str = CPU
 
 
 class _BatchReader:
@@ -109,17 +112,18 @@ class _BatchReader:
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""
         if self._backbone is None and self._target and self._target.backbone_name:
-            self._backbone = load_backbone(self._target.backbone_name)
+            self._backbone = load_backbone(self._target.backbone_name, self._target.device)
             if self._backbone.identity != self._target.backbone_identity:
                 raise BackboneError(f"backbone={self._target.backbone_name!r} changed during the import")
         return self._backbone
 
 
-def choose_worker_count(item_count: int) -> int:
+def choose_worker_count(item_count: int, device: str = CPU) -> int:
     """One worker per core, limited by the work and by memory. A worker is about as large as this process."""
     worker_bytes = psutil.Process().memory_info().rss + _WORKER_MARGIN_BYTES
     memory_limit = get_available_memory() // 2 // worker_bytes
-    return max(1, min(get_whole_core_count(), item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
+    max_count = get_whole_core_count() if device == CPU else min(get_whole_core_count(), _MAX_GPU_WORKER_COUNT)
+    return max(1, min(max_count, item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
 
 
 def read_items(

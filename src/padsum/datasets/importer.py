@@ -20,6 +20,7 @@ from padsum.datasets.backbones.backbone import Backbone
 from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX, MAX_IMAGE_SIZE, MIN_IMAGE_SIZE, load_backbone
 from padsum.datasets.cache import EmbeddingCache
 from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, load_dataset
+from padsum.datasets.devices import CPU
 from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.label_map import read_label_map
@@ -77,6 +78,7 @@ def import_dataset(
     keep_images: bool = False,
     image_size: int | None = None,
     patient_secret: PatientSecret | None = None,
+    device: str = CPU,
     worker_count: int | None = None,
     report_progress: ProgressCallback | None = None,
 ) -> ImportReport:
@@ -92,13 +94,13 @@ def import_dataset(
     source = _open_source(source_path, options)
     if _lacks_all_patients(source, options):
         raise DataError(f"{source_path} has no patient IDs, which privacy needs; {PATIENT_ID_HINT}")
-    backbone, identity, feature_count = _select_backbone(source, backbone_name)
+    backbone, identity, feature_count = _select_backbone(source, backbone_name, device)
     kept_size = _choose_kept_size(backbone, keep_images, image_size)
     selection = Selection(read_label_map(options.label_map_path).labels_by_source, options.views, options.modalities)
     check_replaceable(output_directory)
     cache_path = output_directory / CACHE_NAME
-    target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path, kept_size)
-    worker_count = worker_count or (choose_worker_count(len(source.labels)) if backbone else 1)
+    target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path, kept_size, device)
+    worker_count = worker_count or (choose_worker_count(len(source.labels), device) if backbone else 1)
     with (
         inherit_owner(output_directory),
         lock_directory(output_directory),
@@ -174,11 +176,11 @@ def _choose_kept_size(backbone: Backbone | None, keep_images: bool, image_size: 
     return image_size or backbone.image_size
 
 
-def _select_backbone(source: Source, name: str) -> tuple[Backbone | None, str, int]:
+def _select_backbone(source: Source, name: str, device: str) -> tuple[Backbone | None, str, int]:
     """Return the backbone (None for precomputed embeddings), its identity and the feature count."""
     names_embeddings = name.startswith(EMBEDDINGS_PREFIX) and name != EMBEDDINGS_PREFIX
     if source.embedding_length is None:
-        backbone = load_backbone(name)
+        backbone = load_backbone(name, device)
         return backbone, backbone.identity, backbone.feature_count
     if not names_embeddings:
         raise ConfigError(

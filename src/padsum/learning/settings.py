@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from padsum.datasets.devices import CPU, check_device_name
 from padsum.errors import ConfigError, check_range
 from padsum.learning.job import BUILTIN_TRAINER, MAX_EPSILON, PrivacySettings
 
@@ -26,8 +27,12 @@ class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy: PrivacySettings = PrivacySettings()
     lifetime_epsilon: float = 32.0
     former_hospital_ids: tuple[int, ...] = ()
+    # A GPU makes modules on pixels faster. It is not the default because a site may use its GPU for other work, and
+    # privacy then also trusts its kernels; set "cuda" for such modules (journal/decisions/gpu.md).
+    device: str = CPU
 
     def __post_init__(self) -> None:
+        check_device_name("learning.device", self.device)
         check_range("learning.trainer_timeout_s", self.trainer_timeout_s, 0.1, 86_400)
         check_range("learning.min_training_s", self.min_training_s or 0, 0, 86_400)
         check_range("learning.lifetime_epsilon", self.lifetime_epsilon, 0.01, MAX_EPSILON)

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Examples
+from padsum.datasets.devices import CPU
 from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec, TensorLayout, TensorRoles
 
@@ -66,6 +67,7 @@ class TrainerContext:
     tensors: tuple[TensorLayout, ...] = ()  # Those of the job, once it has started.
     parameter_count: int | None = None  # That of the job, at a hospital.
     tensor_roles: TensorRoles = field(default_factory=TensorRoles)
+    device: str = CPU  # The hospital's `learning.device`.
 
 
 @runtime_checkable

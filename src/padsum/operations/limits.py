@@ -33,6 +33,7 @@ LIMITS_VERSION = 1
 # Takes the new value and the accepted one. Any change of a key that is not listed counts as weaker.
 _WEAKER_TESTS: dict[str, Any] = {
     "learning.data": lambda *_: False,
+    "learning.device": lambda *_: False,
     "learning.trainer_timeout_s": lambda *_: False,
     "learning.min_training_s": lambda new, accepted: (new or 0) < (accepted or 0),
     "learning.trainer": lambda new, accepted: new not in (accepted, BUILTIN_TRAINER),

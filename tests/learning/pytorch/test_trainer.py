@@ -142,8 +142,8 @@ def test_dropout_applies_to_training_only():
 
 def test_frozen_layers_run_once_per_image(monkeypatch):
     trainer, calls = ModuleTrainer(create_pixel_model, CONTEXT), []
-    run_stem = trainer._run_stem_batch
-    monkeypatch.setattr(trainer, "_run_stem_batch", lambda batch: calls.append(1) or run_stem(batch))
+    run_stem = trainer._graphs.run_stem
+    monkeypatch.setattr(trainer._graphs, "run_stem", lambda batch: calls.append(1) or run_stem(batch))
     images = np.random.default_rng(0).integers(0, 256, (6, IMAGE_SIZE, IMAGE_SIZE), np.uint8)
     images.flags.writeable = False
     sums, call_counts = [], []

@@ -6,12 +6,14 @@ from typing import Final
 
 from padsum.datasets.backbones.backbone import Backbone, BackboneError
 from padsum.datasets.backbones.builtin import BUILTIN_IDENTITY, BuiltinBackbone
+from padsum.datasets.devices import CPU, check_device_name
 from padsum.errors import ConfigError
 
 EMBEDDINGS_PREFIX: Final = "embeddings:"
+BACKBONE_FORMS: Final = "builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE] or hf:MODEL[@SIZE]"
 MIN_IMAGE_SIZE: Final = 8
 MAX_IMAGE_SIZE: Final = 2048
-_NAME_PATTERN: Final = re.compile(r"(?P<kind>onnx|timm):(?P<source>.+?)(@(?P<image_size>\d+))?")
+_NAME_PATTERN: Final = re.compile(r"(?P<kind>onnx|timm|hf):(?P<source>.+?)(@(?P<image_size>\d+))?")
 
 
 def load_model_backbone(identity: str, feature_count: int, name: str | None) -> Backbone:
@@ -20,6 +22,8 @@ def load_model_backbone(identity: str, feature_count: int, name: str | None) -> 
         raise BackboneError(f"the model takes {identity!r}, not images; import the embeddings to predict on them")
     if name is None and identity.startswith("onnx:"):
         raise ConfigError(f"the model needs the backbone {identity!r}; name its file with --backbone onnx:FILE")
+    if name is None and identity.startswith("hf:#"):
+        raise ConfigError(f"the model needs the backbone {identity!r}; name its directory with --backbone hf:DIRECTORY")
     backbone = load_backbone(name or identity)
     if backbone.identity != identity:
         raise BackboneError(f"backbone={backbone.identity!r} differs from the model's {identity!r}")
@@ -28,13 +32,16 @@ def load_model_backbone(identity: str, feature_count: int, name: str | None) -> 
     return backbone
 
 
-def load_backbone(name: str) -> Backbone:
-    """Load `builtin`, `onnx:FILE[@SIZE]` or `timm:MODEL[@SIZE]`. Except for ONNX, an identity is a valid name."""
+def load_backbone(name: str, device: str = CPU) -> Backbone:
+    """Load one of `BACKBONE_FORMS`. Except for a local file or directory, an identity is a valid name."""
+    check_device_name("device", device)
+    if device != CPU and not name.startswith(("timm:", "hf:")):
+        raise ConfigError(f"device={device!r} needs a timm: or hf: backbone; backbone={name!r} runs only on the CPU")
     if name in ("builtin", BUILTIN_IDENTITY):
         return BuiltinBackbone()
     match = _NAME_PATTERN.fullmatch(name)
     if match is None:
-        raise ConfigError(f"backbone={name!r} must be builtin, onnx:FILE[@SIZE] or timm:MODEL[@SIZE]")
+        raise ConfigError(f"backbone={name!r} must be {BACKBONE_FORMS}")
     kind, source = match["kind"], match["source"]
     image_size = int(match["image_size"]) if match["image_size"] else None
     if image_size is not None and not MIN_IMAGE_SIZE <= image_size <= MAX_IMAGE_SIZE:
@@ -44,10 +51,14 @@ def load_backbone(name: str) -> Backbone:
             from padsum.datasets.backbones.onnx_file import OnnxBackbone
 
             return OnnxBackbone(Path(source).expanduser(), image_size)
-        from padsum.datasets.backbones.timm_model import TimmBackbone
+        if kind == "hf":
+            from padsum.datasets.backbones.hugging_face import load_hugging_face_backbone
 
-        return TimmBackbone(source, image_size)
-    except BackboneError:
+            return load_hugging_face_backbone(source, image_size, device)
+        from padsum.datasets.backbones.timm_model import load_timm_backbone
+
+        return load_timm_backbone(source, image_size, device)
+    except (BackboneError, ConfigError):
         raise
     except ModuleNotFoundError as error:
         raise BackboneError(

@@ -1,5 +1,6 @@
 """A hospital's plug-in processes, one per job."""
 
+import dataclasses
 import logging
 import threading
 from collections.abc import Collection
@@ -98,7 +99,8 @@ class PluginHost:
             self._closing_threads[-1].start()
 
     def _create_plugin(self, job: JobSpec) -> HostedPlugin:
-        settings, context = self._settings, create_context(job, self._hospital_id)
+        settings = self._settings
+        context = dataclasses.replace(create_context(job, self._hospital_id), device=settings.device)
         process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer
         process = process_type(job.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled)
         duration_s = self.get_fixed_duration(job)

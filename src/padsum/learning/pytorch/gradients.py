@@ -30,7 +30,7 @@ class GradientClipper:
     def __init__(
         self, network: Network, loss: Callable[[Tensor, Tensor], Tensor], scales: Mapping[str, float], probe: Tensor
     ) -> None:
-        self._network, self._loss, self._scales = network, loss, scales
+        self.network, self._loss, self._scales = network, loss, scales
         self._factored_layers: dict[str, nn.Linear] = {}
         # The tensor's name for each attribute. `functional_call`'s own ties corrupt a layer that has two names.
         names = {tensor: name for name, tensor in network.named_parameters()}
@@ -47,7 +47,12 @@ class GradientClipper:
         """The length of an image's rows in the result of `compute_gradients`."""
         names = self._scales.keys() - self._factored_layers.keys()
         factor_count = sum(layer.in_features + layer.out_features for layer in self._factored_layers.values())
-        return factor_count + sum(self._network.get_parameter(name).numel() for name in names)
+        return factor_count + sum(self.network.get_parameter(name).numel() for name in names)
+
+    def move_to_device(self, device: torch.device) -> None:
+        self.network.to(device)
+        if isinstance(self._loss, nn.Module):
+            self._loss.to(device)
 
     def sum_rows(self, gradients: Tensors, layer_inputs: Tensors, weights: Tensor, clip_norm: float) -> Tensors:
         """Return the weighted sum of the negative gradients, each clipped to `clip_norm` and divided by it.
@@ -99,26 +104,28 @@ class GradientClipper:
                 trained = {name: value for name, value in variables.items() if name not in self._factored_layers}
                 values = tensors | trained
                 values |= {attribute: values[name] for attribute, name in self._tensor_names.items() if name in values}
-                logits = functional_call(self._network, values, row[None], tie_weights=False)
+                logits = functional_call(self.network, values, row[None], tie_weights=False)
             logits = torch.where(row_labels == MISSING_LABEL, logits.detach(), logits)
             return self._loss(logits, row_labels.clamp(min=0)[None]).sum(), layer_inputs
 
         variables = {name: tensors[name] for name in self._scales}
-        variables |= {name: torch.zeros(layer.out_features) for name, layer in self._factored_layers.items()}
+        variables |= {
+            name: torch.zeros(layer.out_features, device=inputs.device) for name, layer in self._factored_layers.items()
+        }
         compute_rows = vmap(grad(compute_loss, has_aux=True), in_dims=(None, 0, 0), randomness="different")
         gradients, layer_inputs = compute_rows(variables, inputs, labels)
         return {name: rows.reshape(len(inputs), -1) for name, rows in gradients.items()}, layer_inputs
 
     def _perturb_tensors(self) -> Tensors:
         """A tensor that starts at zero would hide the gradients of the layers before it."""
-        tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
+        tensors = {name: self.network.get_parameter(name).detach() for name in self._scales}
         return {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
 
     def _check_gradients(self, probe: Tensor) -> None:
         """Refuse a model that no row of `probe` would change, with either class of any label."""
         with torch.random.fork_rng():
             torch.manual_seed(0)
-            tensors, zeros = self._perturb_tensors(), torch.zeros_like(self._network(probe[:1]))
+            tensors, zeros = self._perturb_tensors(), torch.zeros_like(self.network(probe[:1]))
             for row in torch.split(probe, 1):
                 for labels in (zeros, zeros + 1, zeros + torch.eye(1, zeros.shape[1])):
                     gradients, _ = self.compute_gradients(tensors, row.clone(), labels)
@@ -133,7 +140,7 @@ class GradientClipper:
         """Factor each nn.Linear that gets one row per image, unless its weight is used elsewhere too."""
         layers = {
             f"{name}.weight": layer
-            for name, layer in self._network.named_modules()
+            for name, layer in self.network.named_modules()
             if type(layer) is nn.Linear and f"{name}.weight" in self._scales
         }
         value_counts: Counter[nn.Module] = Counter()
@@ -144,7 +151,7 @@ class GradientClipper:
         with ExitStack() as stack:
             for layer in layers.values():
                 stack.enter_context(layer.register_forward_pre_hook(count_values))
-            labels = torch.ones_like(self._network(probe[:1]))
+            labels = torch.ones_like(self.network(probe[:1]))
         with torch.random.fork_rng():
             tensors = self._perturb_tensors()
             torch.manual_seed(0)

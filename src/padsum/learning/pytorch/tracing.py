@@ -17,8 +17,10 @@ _TRUSTED_NAMESPACES: Final = ("aten", "prims", "torchvision")
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 
-def trace_function(function: Function, create_arguments: Callable[[], tuple[Any, ...]]) -> Function:
-    """Return a graph of `function` for the shapes of `create_arguments()`, whose values must differ between calls."""
+def trace_function(
+    function: Function, create_arguments: Callable[[], tuple[Any, ...]]
+) -> tuple[Function, torch.fx.Graph]:
+    """Return `function` as a graph, for the shapes of `create_arguments()`, whose values must differ between calls."""
     module = make_fx(lambda *arguments: function(*arguments))(*create_arguments())
     for node in module.graph.nodes:
         if getattr(node.target, "namespace", "aten") not in _TRUSTED_NAMESPACES:
@@ -32,4 +34,4 @@ def trace_function(function: Function, create_arguments: Callable[[], tuple[Any,
     for expected, actual in zip(*results, strict=True):
         if (actual - expected).nan_to_num().norm() > 1e-3 * expected.nan_to_num().norm() + 1e-6:
             raise TrainerError("the model computes outside of PyTorch's operators, or keeps state between calls")
-    return cast(Function, graph)
+    return cast(Function, graph), module.graph

@@ -3,6 +3,7 @@
 import copy
 import importlib.util
 import io
+import logging
 import math
 import secrets
 import warnings
@@ -20,6 +21,8 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.func import vmap
 
+from padsum.datasets.devices import CPU, open_device
+from padsum.errors import ConfigError
 from padsum.learning.feature_statistic.estimate import STATISTIC_NAME, read_statistic
 from padsum.learning.feature_statistic.values import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.job import find_whitened_tensor
@@ -27,9 +30,17 @@ from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches,
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
 from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
 from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClipper, Tensors
+from padsum.learning.pytorch.graphs import BatchGraphs, load_for_inference
 from padsum.learning.pytorch.network import Network, TorchModel
-from padsum.learning.pytorch.tracing import trace_function
-from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescription, TrainerContext, TrainerError
+from padsum.learning.trainer import (
+    ClipSettings,
+    FloatArray,
+    Inputs,
+    ModelDescription,
+    PluginSetupError,
+    TrainerContext,
+    TrainerError,
+)
 from padsum.learning.whitening import Whitening
 
 MAX_CACHE_BYTES: Final = 4 * 2**30
@@ -46,6 +57,8 @@ _BOUNDED_VECTOR_SCALE: Final = (
 )
 
 Result = TypeVar("Result")
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -104,20 +117,21 @@ class ModuleTrainer:
         self._initial_parameters = np.concatenate([state[item.name].numpy().ravel() / item.scale for item in layouts])
         gradient_row_count = _BATCH_GRADIENT_COUNT // max(self._clipper.values_per_image, 1)
         self._batch_size = max(min(_BATCH_INPUT_COUNT // math.prod(row_shape), gradient_row_count, _MAX_BATCH_SIZE), 1)
-        self._stem_shape = stem_probe.shape[1:]
         self._padding_row = self._probe[0].numpy().squeeze(0) * 255 if model.image_size else self._probe[0].numpy()
         self._batched_inputs: dict[int, _BatchedInputs] = {}
         self._free_cache_bytes = MAX_CACHE_BYTES if network.has_stem and context.hospital_id is not None else 0
         self._failed_weight = 0.0
         self._report_progress: Callable[[], None] = lambda: None
         # Tracing refuses a model whose own code would run on records, so it belongs to loading.
-        self._compute_gradients = self._trace_gradients()
-        self._compute_features = self._trace_inference(network.compute_unit_features)
-        self._compute_logits = self._trace_inference(network)
-        with torch.no_grad():
-            self._run_stem_batch = trace_function(
-                vmap(self._run_stem), lambda: (torch.rand(self._batch_size, *row_shape),)
-            )
+        shapes = (self._batch_size, *row_shape), (self._batch_size, *stem_probe.shape[1:])
+        network.load_state_dict(self._restore_tensors(self._initial_parameters), strict=False)
+        self._graphs = BatchGraphs(self._clipper, self._draw_tensors, *shapes, self._label_count)
+        if context.device != CPU:
+            self._select_device(context.device)
+
+    @property
+    def device(self) -> torch.device:
+        return self._graphs.device
 
     def configure_batches(self, report_progress: Callable[[], None], has_cache: bool) -> None:
         """Call `report_progress` before each batch. Without `has_cache`, no batch leaves a stem's output in memory."""
@@ -132,18 +146,22 @@ class ModuleTrainer:
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         total = torch.zeros(self._description.feature_count)
-        with self._load_for_inference(parameters):
-            for rows, features in self._map_batches(inputs, lambda batch, _: self._compute_features(batch)):
+        with load_for_inference(self._graphs.network, self._restore_tensors(parameters)):
+            for rows, features in self._map_batches(
+                inputs, lambda batch, _: self._graphs.compute_features(batch).cpu()
+            ):
                 total += _gather_rows(weights, rows) @ features.where(features.isfinite().all(1, keepdim=True), 0)
         return np.append(total.numpy() * FEATURE_WEIGHT, weights.sum() * np.float32(COUNT_WEIGHT))
 
     def sum_gradients(
         self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
     ) -> FloatArray:
-        tensors = self._restore_tensors(parameters)
+        device = self.device
+        tensors = {name: tensor.to(device) for name, tensor in self._restore_tensors(parameters).items()}
         group_length = max(_SUMMED_GRADIENT_COUNT // (self._clipper.values_per_image * self._batch_size), 1)
         results = self._map_batches(
-            inputs, lambda batch, rows: self._compute_gradients(tensors, batch, _gather_rows(labels, rows))
+            inputs,
+            lambda batch, rows: self._graphs.compute_gradients(tensors, batch, _gather_rows(labels, rows).to(device)),
         )
 
         whitening = _decode_whitening(clip.statistic, self._description.feature_count)
@@ -153,19 +171,20 @@ class ModuleTrainer:
             if whitened is not None:
                 rows = layer_inputs if whitened.name in layer_inputs else gradients
                 rows[whitened.name] = _whiten_rows(rows[whitened.name], whitening)
-            return self._clipper.sum_rows(gradients, layer_inputs, row_weights, clip.clip_norm)
+            return self._clipper.sum_rows(gradients, layer_inputs, row_weights.to(device), clip.clip_norm)
 
         def sum_group(group: list[tuple[RowIndices, tuple[Tensors, Tensors]]]) -> Tensors:
             if len(group) == 1:  # Large gradients are not worth a copy without the padding.
                 rows, (gradients, layer_inputs) = group[0]
                 return sum_rows(gradients, layer_inputs, _gather_rows(weights, rows))
             row_indices = np.concatenate([rows[rows != PADDING] for rows, _ in group])
-            indices = [torch.from_numpy(np.flatnonzero(rows != PADDING)) for rows, _ in group]
+            indices = [torch.from_numpy(np.flatnonzero(rows != PADDING)).to(device) for rows, _ in group]
             gradients, layer_inputs = (_join_rows([item[side] for _, item in group], indices) for side in (0, 1))
             return sum_rows(gradients, layer_inputs, torch.tensor(weights[row_indices]))
 
         with torch.no_grad():
             sums = _add_tensors(map(sum_group, iter(lambda: list(islice(results, group_length)), [])))
+        sums = {name: value.cpu() for name, value in sums.items()}
         if not sums:
             raise TrainerError("the gradient of every image has failed")
         self._failed_weight = float(weights.sum(dtype=np.float64)) - float(sums[SUMMED_WEIGHT_NAME])
@@ -192,8 +211,8 @@ class ModuleTrainer:
     def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray:
         """Return NaN for a row on which the model fails."""
         result = np.full((len(inputs), self._label_count), np.nan, np.float32)
-        with self._load_for_inference(parameters):
-            for rows, logits in self._map_batches(inputs, lambda batch, _: self._compute_logits(batch)):
+        with load_for_inference(self._graphs.network, self._restore_tensors(parameters)):
+            for rows, logits in self._map_batches(inputs, lambda batch, _: self._graphs.compute_logits(batch).cpu()):
                 result[rows[rows != PADDING]] = logits.float().numpy()[rows != PADDING]
         return result
 
@@ -201,7 +220,7 @@ class ModuleTrainer:
         """Return a graph for one row, as in training. An exporter turns some uses of the batch size into constants."""
         module, probe = _WholeNetwork(self._network), (self._probe[:1],)
         with (
-            self._load_for_inference(parameters),
+            load_for_inference(self._network, self._restore_tensors(parameters)),
             warnings.catch_warnings(action="ignore"),
             _disable_fused_attention(),
             _fold_parametrizations(module),
@@ -222,26 +241,19 @@ class ModuleTrainer:
         parts = torch.split(torch.tensor(parameters), [layout.size for layout in layouts])
         return {item.name: part.view(item.shape) * item.scale for item, part in zip(layouts, parts, strict=True)}
 
-    @contextmanager
-    def _load_for_inference(self, parameters: FloatArray) -> Iterator[None]:
-        self._network.load_state_dict(self._restore_tensors(parameters), strict=False)
-        with torch.no_grad(), self._network.use_evaluation_mode():
-            yield
+    def _draw_tensors(self) -> Tensors:
+        return self._restore_tensors(self._initial_parameters + 0.01 * torch.randn(self._parameter_count).numpy())
 
-    def _trace_inference(self, function: Callable[[Tensor], Tensor]) -> Callable[[Tensor], Tensor]:
-        """The graph refers to the network's tensors, so it follows `_load_for_inference`."""
-        compute_rows: Callable[[Tensor], Tensor] = vmap(lambda row: function(row[None])[0], randomness="different")
-        with self._load_for_inference(self._initial_parameters):
-            return trace_function(compute_rows, lambda: (torch.rand(self._batch_size, *self._stem_shape),))
-
-    def _trace_gradients(self) -> Callable[[Tensors, Tensor, Tensor], tuple[Tensors, Tensors]]:
-        def create_arguments() -> tuple[Any, ...]:
-            parameters = self._initial_parameters + 0.01 * torch.randn(self._parameter_count).numpy()
-            labels = torch.randint(-1, 2, (self._batch_size, self._label_count)).float()
-            return self._restore_tensors(parameters), torch.rand(self._batch_size, *self._stem_shape), labels
-
-        with torch.no_grad():
-            return trace_function(self._clipper.compute_gradients, create_arguments)
+    def _select_device(self, name: str) -> None:
+        """The device never changes after loading: a record that caused a change would alter every row's rounding."""
+        try:
+            device = open_device(name)
+        except ConfigError as error:
+            raise PluginSetupError(f"learning.{error}") from error
+        try:
+            self._graphs = self._graphs.copy_to_device(device)
+        except (RuntimeError, TrainerError, TypeError) as error:
+            logger.warning("the module runs on the CPU instead of learning.device=%r: %s", name, error)
 
     def _map_batches(
         self, inputs: Inputs, compute_batch: Callable[[Tensor, RowIndices], Result]
@@ -264,16 +276,18 @@ class ModuleTrainer:
         return batched
 
     def _read_batch(self, batched: _BatchedInputs, rows: RowIndices) -> Tensor:
-        """Return the features of `rows`, or the stem's output for their images."""
+        """Return the features of `rows`, or the stem's output for their images. Only the cache is on the CPU."""
         if self._description.image_size is None:
-            return _gather_rows(batched.inputs, rows, self._padding_row)
+            return _gather_rows(batched.inputs, rows, self._padding_row).to(self.device)
         if (outputs := batched.stem_outputs.get(rows.tobytes())) is None:
-            outputs = self._run_stem_batch(_gather_rows(batched.inputs, rows, self._padding_row)[:, None] / 255)
+            outputs = self._graphs.run_stem(
+                (_gather_rows(batched.inputs, rows, self._padding_row)[:, None] / 255).to(self.device)
+            )
             if outputs.nbytes > self._free_cache_bytes or id(batched.inputs) not in self._batched_inputs:
                 return outputs
             self._free_cache_bytes -= outputs.nbytes
-            batched.stem_outputs[rows.tobytes()] = outputs
-        return outputs.clone()  # The next layer may work in place.
+            batched.stem_outputs[rows.tobytes()] = outputs.cpu()
+        return outputs.to(self.device, copy=True)  # The next layer may work in place.
 
     def _run_stem(self, row: Tensor) -> Tensor:
         return self._network.run_stem(row[None])[0]
@@ -318,8 +332,8 @@ def _decode_whitening(statistic: bytes, feature_count: int) -> Whitening:
 def _whiten_rows(rows: Tensor, whitening: Whitening) -> Tensor:
     """Each of `rows` is one image's input to a matrix, or its gradient. One that is not finite stays so."""
     with np.errstate(all="ignore"):
-        result = whitening.scale_rows(rows.numpy().reshape(-1, len(whitening.center)), whitening.gains)
-    return torch.tensor(result).view(rows.shape)
+        result = whitening.scale_rows(rows.cpu().numpy().reshape(-1, len(whitening.center)), whitening.gains)
+    return torch.tensor(result, device=rows.device).view(rows.shape)
 
 
 def _sum_over_labels(loss: Any) -> Any:
@@ -345,7 +359,7 @@ def _gather_rows(array: NDArray[Any], rows: RowIndices, padding: FloatArray | fl
 def _join_rows(parts: list[Tensors], indices: list[Tensor]) -> Tensors:
     """Return, by name, the rows `indices[i]` of each `parts[i]`, one after the other."""
     row_counts = [len(item) for item in indices]
-    joined = {name: torch.empty(sum(row_counts), rows.shape[1]) for name, rows in parts[0].items()}
+    joined = {name: torch.empty(sum(row_counts), rows.shape[1], device=rows.device) for name, rows in parts[0].items()}
     for name, rows in joined.items():
         for part, part_indices, output in zip(parts, indices, torch.split(rows, row_counts), strict=True):
             torch.index_select(part[name], 0, part_indices, out=output)

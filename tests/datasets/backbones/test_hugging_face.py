@@ -1,0 +1,147 @@
+"""These tests build tiny models, and download nothing."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from padsum.datasets.backbones.backbone import BackboneError
+from padsum.datasets.backbones.loading import load_backbone, load_model_backbone
+from padsum.datasets.importer import import_dataset
+from padsum.datasets.pixels import prepare_pixels
+from padsum.datasets.synthetic import write_synthetic_archive
+from padsum.errors import ConfigError
+
+transformers = pytest.importorskip("transformers")
+torch = pytest.importorskip("torch")
+
+SIZES = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "patch_size": 8, "image_size": 32}
+PREPROCESSOR = {"image_mean": [0.4, 0.5, 0.6], "image_std": [0.2, 0.3, 0.4], "crop_size": {"height": 24, "width": 24}}
+IMAGES = np.random.default_rng(0).random((5, 24, 24), np.float32)
+COMMIT = "a" * 40
+
+
+def save_model(directory, class_name="Dinov2Model", seed=0, settings=SIZES):
+    torch.manual_seed(seed)
+    model_type = getattr(transformers, class_name)
+    (model := model_type(model_type.config_class(**settings))).save_pretrained(directory)
+    (directory / "preprocessor_config.json").write_text(json.dumps(PREPROCESSOR))
+    return model.eval()
+
+
+def test_features_are_the_first_token_and_the_mean_of_the_others(tmp_path):
+    model = save_model(tmp_path)
+    mean, deviation = (np.float32(PREPROCESSOR[key])[:, None, None] for key in ("image_mean", "image_std"))
+    tokens = model(torch.tensor((IMAGES[:, None] - mean) / deviation)).last_hidden_state.detach().numpy()
+    backbone = load_backbone(f"hf:{tmp_path}")
+    assert (backbone.image_size, backbone.feature_count) == (24, 32)
+    np.testing.assert_allclose(backbone.compute_features(IMAGES), np.c_[tokens[:, 0], tokens[:, 1:].mean(1)], atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("class_name", "settings"),
+    [
+        ("ViTForImageClassification", SIZES),
+        ("ResNetForImageClassification", {"embedding_size": 8, "hidden_sizes": [8, 16], "depths": [1, 1]}),
+        ("CLIPModel", {"vision_config": SIZES, "text_config": {"hidden_size": 16, "num_hidden_layers": 1}}),
+    ],
+)
+def test_other_architectures_give_the_same_features_at_each_load(tmp_path, class_name, settings):
+    save_model(tmp_path, class_name, settings=settings)
+    np.testing.assert_array_equal(*(load_backbone(f"hf:{tmp_path}").compute_features(IMAGES) for _ in range(2)))
+
+
+def test_identity_of_a_directory_follows_its_files(tmp_path):
+    save_model(tmp_path / "first")
+    save_model(tmp_path / "other", seed=1)
+    shutil.copytree(tmp_path / "first", tmp_path / "copy")
+    identity = load_backbone(f"hf:{tmp_path}/first").identity
+    assert load_model_backbone(identity, 32, f"hf:{tmp_path}/copy").identity == identity
+    with pytest.raises(BackboneError, match="differs from the model's"):
+        load_model_backbone(identity, 32, f"hf:{tmp_path}/other")
+    with pytest.raises(ConfigError, match="--backbone hf:DIRECTORY"):
+        load_model_backbone(identity, 32, None)
+
+
+def test_identity_of_a_repository_loads_its_commit(tmp_path, monkeypatch):
+    save_model(tmp_path / COMMIT)
+    requests = []
+
+    def download_snapshot(repository, revision, allow_patterns):
+        requests.append((repository, revision))
+        return tmp_path / COMMIT
+
+    monkeypatch.setattr("huggingface_hub.snapshot_download", download_snapshot)
+    identity = load_backbone("hf:owner/model@16").identity
+    assert load_model_backbone(identity, 32, None).identity == f"hf:owner/model#{COMMIT}@16"
+    assert requests == [("owner/model", None), ("owner/model", COMMIT)]
+
+
+def test_unusable_models_are_refused_with_their_cause(tmp_path):
+    def assert_refused(message, directory=tmp_path):
+        with pytest.raises(BackboneError, match=message):
+            load_backbone(f"hf:{directory}@32")
+
+    assert_refused("is not a directory", tmp_path / "absent")
+    assert_refused(r"has no preprocessor_config\.json")
+    save_model(tmp_path, "ViTMAEModel")
+    assert_refused("is random")
+    save_model(tmp_path, "BertModel")
+    assert_refused("BertModel, which takes no images")
+    model = save_model(tmp_path)
+    arrays = safetensors.numpy.load_file(path := tmp_path / "model.safetensors")
+    safetensors.numpy.save_file({key: item for key, item in arrays.items() if key != "layernorm.bias"}, path)
+    assert_refused(r"lacks 1 weights of its model, such as layernorm\.bias")
+    path.unlink()
+    torch.save(model.state_dict(), tmp_path / "pytorch_model.bin")
+    assert_refused(r"model\.safetensors")
+
+
+@pytest.mark.parametrize(
+    ("device", "message"),
+    [("gpu", "must be cpu, cuda or cuda:INDEX"), ("cuda:99", r"is unavailable: .* finds \d GPUs")],
+)
+def test_unusable_device_is_named(tmp_path, device, message):
+    save_model(tmp_path)
+    with pytest.raises(ConfigError, match=message):
+        load_backbone(f"hf:{tmp_path}", device)
+    with pytest.raises(ConfigError, match="runs only on the CPU"):
+        load_backbone("builtin", "cuda")
+
+
+def test_import_job_and_onnx_export_agree_with_predict(tmp_path):
+    pytest.importorskip("onnxscript")
+    import onnxruntime
+
+    from padsum import api
+
+    save_model(tmp_path / "model")
+    write_synthetic_archive(tmp_path / "images.npz", 200)
+    api.import_data(tmp_path / "images.npz", data := tmp_path / "dataset", backbone=(name := f"hf:{tmp_path}/model"))
+    job = api.build_job(data, rounds=3, parameter_count=1000, privacy={"enabled": False})
+    model = api.simulate_job(job, data, hospital_count=12).model
+    api.save_model(model, tmp_path / "model.onnx", backbone=name)
+    pixels = np.uint8(IMAGES[0] * 255)
+    pytest.importorskip("PIL.Image").fromarray(pixels).save(tmp_path / "image.png")
+    (actual,) = onnxruntime.InferenceSession(tmp_path / "model.onnx").run(
+        None, {"images": prepare_pixels(pixels, 24)[None, None]}
+    )
+    np.testing.assert_allclose(
+        actual, api.predict(model, tmp_path / "image.png", backbone=name).probabilities, atol=1e-4
+    )
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
+def test_import_on_a_gpu_gives_the_features_of_the_cpu(tmp_path):
+    save_model(tmp_path / "model")
+    write_synthetic_archive(tmp_path / "images.npz", 200)
+    cpu_dataset, gpu_dataset = (
+        import_dataset(
+            tmp_path / "images.npz", tmp_path / device, f"hf:{tmp_path}/model", device=device, worker_count=2
+        ).dataset
+        for device in ("cpu", "cuda")
+    )
+    assert gpu_dataset.backbone == cpu_dataset.backbone
+    np.testing.assert_allclose(gpu_dataset.train.features, cpu_dataset.train.features, atol=1e-4)
