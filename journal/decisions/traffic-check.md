@@ -82,5 +82,5 @@ all 160 rounds violated P3. A `Publish` to holders in place of `LogHead` gave fo
 
 1. With standard devices and shared capacity, an overloaded job with tiny pads starved a paced job that was below its share: 0 rounds in 130 s without any fault.
    A pad of 72 bytes takes 640 bytes of device key. The check's own fast job runs at 2 s with devices, so that it tests the promises and not an overload. The scheduler now counts such a pad at its real cost.
-2. After a member of a cohort is removed, `job start` refuses that cohort's `hospital_ids`. The commands that `recover` prints to continue a job keep those IDs, so they fail too, by a reading of
-   `operations/continuation.py`. The error names the hospital, and `--set hospital_ids=...` helps.
+2. After a member of a cohort is removed, `job start` refuses that cohort's `hospital_ids`. The commands that `recover` prints to continue a job kept those IDs, so they failed too.
+   `--same-settings` now omits the removed members of an inherited cohort, and says so.

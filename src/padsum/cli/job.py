@@ -44,13 +44,16 @@ def start_job(
     is_dry_run: DryRunOption = False,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
+    from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
-    from padsum.operations.continuation import read_job_settings
+    from padsum.operations.continuation import omit_removed_hospitals, read_job_settings
 
     if has_same_settings and weights_path is None:
         raise typer.BadParameter("--same-settings needs --initial-model")
     base_job = read_job_settings(weights_path) if has_same_settings and weights_path else None
     job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
+    if base_job is not None and base_job.hospital_ids and job.hospital_ids == base_job.hospital_ids:
+        job = call_coordinators(directory, lambda client: omit_removed_hospitals(client, job, typer.echo))
     _submit_job(directory, job, weights_path, is_dry_run)
 
 

@@ -5,7 +5,10 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
+from padsum.formatting import format_ids
 from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec, PrivacySettings
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
@@ -51,3 +54,19 @@ async def change_job(
 
 def read_job_settings(weights_path: Path) -> JobSpec:
     return load_weights(weights_path).job
+
+
+async def omit_removed_hospitals(
+    client: OperatorClient, job: JobSpec, report_warning: Callable[[str], object]
+) -> JobSpec:
+    """Remove from an inherited cohort the hospitals that the roster has lost, as the earlier job itself did.
+
+    An ID that the federation has never issued stays, and so does a cohort without any member: the leader names both.
+    """
+    roster, hospital_ids = await client.get_roster(), job.hospital_ids or ()
+    removed_ids = {key for key in hospital_ids if key < roster.next_hospital_id} - roster.hospital_ids
+    remaining_ids = tuple(key for key in hospital_ids if key not in removed_ids)
+    if not removed_ids or not remaining_ids:
+        return job
+    report_warning(f"The cohort omits {format_ids('hospital', removed_ids)}, which the authority has removed.")
+    return replace(job, hospital_ids=remaining_ids)
