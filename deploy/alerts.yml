@@ -66,3 +66,9 @@ groups:
         expr: padsum_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+      - alert: PadsumBackupOverdue
+        # A coordinator that was down during a backup has an earlier time. The limit also suits a daily backup.
+        expr: time() - max(padsum_backup_timestamp_seconds) > 25 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "No `padsum backup` has been completed for more than a day."}

@@ -20,6 +20,10 @@ class GetLogPosition(Request, frozen=True):
     index: Index | None = None
 
 
+class RecordBackup(Request, frozen=True):
+    """Says that a backup has just been completed. It changes only the receiver's metric of the backup's age."""
+
+
 class PruneScope(Request, frozen=True):
     """A prune keeps the rounds from `before_round_id` on, those from entry `before_index` on, and all other jobs."""
 

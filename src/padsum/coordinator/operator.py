@@ -14,6 +14,7 @@ from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
+from padsum.coordinator.backup_time import BackupTime
 from padsum.coordinator.job_control import JobControl
 from padsum.coordinator.job_index_copies import fetch_job_indexes
 from padsum.coordinator.log_summary import predict_outcomes
@@ -61,6 +62,7 @@ OperatorRequest = (
     | requests.LeaderRequest
     | maintenance_requests.MaintenanceRequest
     | maintenance_requests.RetentionRequest
+    | maintenance_requests.RecordBackup
 )
 # What a read-only operator may send. It suffices for a backup.
 ReadRequest = (
@@ -73,6 +75,7 @@ ReadRequest = (
     | requests.LeaderQuery
     | maintenance_requests.GetReplicationStatus
     | maintenance_requests.GetLogPosition
+    | maintenance_requests.RecordBackup
     | messages.FetchRecords
     | messages.FetchBlob
 )
@@ -105,6 +108,7 @@ class OperatorService:
         self._get_term = get_term
         self.status_builder = StatusBuilder(config, replica, list_aggregators)
         self.rosters = LatestRoster(config, lambda: replica.state.signed_roster, write_file)
+        self.backup_time = BackupTime(config.data_directory, write_file)
         self._count_hospitals = count_hospitals
         self._roster_known_at = get_monotonic_time() + ROSTER_OFFER_TIMEOUT_S
         self._job_control: JobControl | None = None
@@ -230,6 +234,9 @@ class OperatorService:
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
                 await self.rosters.writer.wait_for_writes()
+                return None
+            case maintenance_requests.RecordBackup():
+                await self.backup_time.record_backup()
                 return None
             case maintenance_requests.GetLogPosition():
                 await self._confirm_term()

@@ -37,21 +37,22 @@ _JOB_GAUGES: list[tuple[str, str, Callable[[JobReport], float | None]]] = [
 
 
 class _StatusCollector(Collector):
-    def __init__(self, status: FederationStatus) -> None:
-        self._status = status
+    def __init__(self, status: FederationStatus, backup_time: float) -> None:
+        self._status, self._backup_time = status, backup_time
 
     def collect(self) -> Iterable[Metric]:
         yield from _collect_replica_metrics(self._status)
+        yield _create_gauge("backup_timestamp_seconds", "End of the latest complete backup, or 0.", self._backup_time)
         if self._status.is_leader:
             yield from _collect_health_metrics(self._status)
             yield from _collect_leader_metrics(self._status)
             yield from _collect_job_metrics(self._status)
 
 
-def render_metrics(status: FederationStatus) -> bytes:
+def render_metrics(status: FederationStatus, backup_time: float = 0.0) -> bytes:
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
-    registry.register(_StatusCollector(status))
+    registry.register(_StatusCollector(status, backup_time))
     return generate_latest(registry)
 
 

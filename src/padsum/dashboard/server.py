@@ -95,7 +95,8 @@ def create_application(
 
     async def send_metrics(_: web.Request) -> web.Response:
         status = await operators.get_status(include_links=False)
-        return web.Response(body=render_metrics(status), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        body = render_metrics(status, operators.backup_time.wall_time)
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     application = web.Application(middlewares=[check_token], client_max_size=MAX_REQUEST_BYTES)
     handlers: dict[str, Handler] = {"/api/snapshot": send_snapshot, "/api/history": send_history}

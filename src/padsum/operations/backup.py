@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import iterate_entries, iterate_entries_backwards
+from padsum.coordinator.maintenance_requests import RecordBackup
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
 from padsum.formatting import format_ids
@@ -99,6 +100,13 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
+        if not manifest.possible_holder_ids:
+            try:
+                await client.call_all(RecordBackup(), type(None))
+            except PadsumError as error:
+                warnings.warn(
+                    f"the backup is complete, but no coordinator has recorded its time: {error}", stacklevel=1
+                )
     return manifest
 
 
