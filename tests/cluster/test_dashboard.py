@@ -73,14 +73,17 @@ def test_history_has_the_epsilon_of_each_stored_model(cluster):
         assert column["epsilon"] == compute_spent_epsilon(load_model(stored.model).progress)
 
 
-def test_metrics_cover_the_example_alerts(cluster):
+@pytest.mark.parametrize("file_name", ["alerts.yml", "grafana-dashboard.json"])
+def test_metrics_cover_the_alerts_and_the_grafana_dashboard(cluster, file_name):
     status = cluster.wait_for_rounds()
     families = text_string_to_metric_families(get_path(cluster, status.replication.leader_id, "/metrics"))
     values = {sample.name: sample.value for family in families for sample in family.samples}
     assert values["padsum_rounds_saved_total"] >= status.saved_round_count
     assert 0 < values["padsum_epsilon"] <= 8
-    alerts = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
-    assert set(re.findall(r"padsum_\w+", alerts)) <= {*values, "padsum_problems"}
+    text = (Path(__file__).parents[2] / "deploy" / file_name).read_text()
+    queried_names = set(re.findall(r"(?:padsum|process)_\w+", text))
+    assert "padsum_health" in queried_names
+    assert queried_names <= {*values, "padsum_problems"}
 
 
 def test_status_command(cluster):
