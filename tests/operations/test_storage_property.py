@@ -9,7 +9,7 @@ import pytest
 from padsum.coordinator import job_changes, retention
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_summary import predict_outcomes
-from padsum.coordinator.maintenance_requests import PruneAggregates
+from padsum.coordinator.maintenance_requests import PruneAggregates, RecordBackup
 from padsum.coordinator.models import ModelStore
 from padsum.operations import backup, restore
 from padsum.operations.recovery import RecoveryPlan
@@ -41,6 +41,10 @@ class World:
     async def get_replica_statuses(self):
         own_replica = SimpleNamespace(deferred_entry_count=0)
         return {0: SimpleNamespace(commit_index=self.log.state.index, leader_id=0, own_replica=own_replica)}
+
+    async def call_all(self, request, reply_type):
+        assert isinstance(request, RecordBackup)
+        return {0: None}
 
     async def transfer(self, request, reply_type, timeout_s):
         if not isinstance(request, FetchBlob):
