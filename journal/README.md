@@ -1,7 +1,7 @@
 # Journal
 
 `decisions/` has one file per key decision: the problem, the options with their numbers, what failed, and why one was chosen. The figures
-are those of the time; [docs/performance.md](../docs/performance.md) has the current ones. [`bugs/`](bugs/README.md) has the causes of past bugs.
+are those of the time; [docs/performance.md](../docs/performance.md) has the current ones. [`bugs/README.md`](bugs/README.md) indexes the causes of past bugs.
 
 | Area | Entry | Decides |
 |---|---|---|
@@ -23,24 +23,37 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [linear-control](decisions/linear-control.md) | A nonce commitment and MACs instead of signatures |
 | | [data-path](decisions/data-path.md) | Aggregators on many machines |
 | | [fixed-uploads](decisions/fixed-uploads.md), [job-state](decisions/job-state.md) | An upload is fixed before its pads; state per job and the replay window |
+| | [route-avoidance](decisions/route-avoidance.md) | A site's own outage is not its route's fault |
 | Scheduling | [striped-scheduling](decisions/striped-scheduling.md) | Holders and skips on uneven links |
 | | [spares](decisions/spares.md) | How many spare holders |
 | | [readiness](decisions/readiness.md) | Waiting for hospitals before a round |
 | | [spanning-planner](decisions/spanning-planner.md) | Spanning groups, the linear program, and why key is not relayed |
 | | [quorum-scheduler](decisions/quorum-scheduler.md) | One rule each for waiting, spares and overlap; replaces spares and readiness |
+| | [waiting-under-churn](decisions/waiting-under-churn.md) | Waiting for failed sites while others fail |
+| | [holder-prices](decisions/holder-prices.md) | Choosing holders by the cost of their links, devices and trunks |
+| Many jobs | [job-control](decisions/job-control.md), [status-of-many-jobs](decisions/status-of-many-jobs.md) | Starting, changing and ending jobs; one verdict for all |
+| | [subscriptions](decisions/subscriptions.md), [streams-per-job](decisions/streams-per-job.md) | A subscription and a stream for each job in one session |
+| | [key-allocator](decisions/key-allocator.md), [paced-accumulation](decisions/paced-accumulation.md) | Sharing the key; when a large paced round accumulates its own |
+| | [spreading-rounds](decisions/spreading-rounds.md) | 100 jobs on 1,000 hospitals |
+| | [site-jobs](decisions/site-jobs.md), [cohort-privacy](decisions/cohort-privacy.md) | Many jobs at one hospital; what differences between cohorts reveal |
+| | [storage-per-job](decisions/storage-per-job.md) | Prunes, the job index and recovery for interleaved jobs |
+| | [large-models](decisions/large-models.md) | Models of 100 million parameters |
 | Key delivery | [key-pools](decisions/key-pools.md) | Pools, voiding and silent key servers |
 | | [key-delivery-speed](decisions/key-delivery-speed.md) | Batch calls beside the standard ones |
 | | [standard-only-devices](decisions/standard-only-devices.md) | Devices without extensions |
 | | [key-buffering](decisions/key-buffering.md), [key-health-tests](decisions/key-health-tests.md) | Small, slow and stuck devices |
 | | [failed-links](decisions/failed-links.md), [directional-stock](decisions/directional-stock.md) | Links that fail at one end; a pool per direction |
 | | [key-server-sharding](decisions/key-server-sharding.md) | Which server has a link |
+| | [shared-key-pools](decisions/shared-key-pools.md), [buffers-behind-a-trunk](decisions/buffers-behind-a-trunk.md) | Pools that several links share; paced rounds on their buffers |
 | Replication | [replica-recovery](decisions/replica-recovery.md) | Why etcd's data is disposable; witnesses |
 | | [leader-failure-detection](decisions/leader-failure-detection.md) | Failover without false alarms |
 | | [log-files](decisions/log-files.md) | Segments, blobs, backup and pruning |
 | | [replica-machine](decisions/replica-machine.md), [etcd-versions](decisions/etcd-versions.md) | One state machine without I/O; which etcd |
 | | [hospital-veto](decisions/hospital-veto.md) | Why hospitals never approve a log |
 | | [handover](decisions/handover.md), [etcd-without-fsync](decisions/etcd-without-fsync.md) | Leaders and disks that are slow |
-| | [catch-up](decisions/catch-up.md) | Copying a long log |
+| | [catch-up](decisions/catch-up.md), [long-log](decisions/long-log.md) | Copying a long log: whole segments first, old aggregates after the vote |
+| | [commit-cost](decisions/commit-cost.md) | Staged blobs, and the CPU time of a commit |
+| | [three-or-five-coordinators](decisions/three-or-five-coordinators.md) | Joint and final entries; why two old disks need the hospitals |
 | | [overload](decisions/overload.md), [failover-timeline](decisions/failover-timeline.md) | Keeping the leader when everything is slow; where a failover's time goes |
 | Learning | [private-head](decisions/private-head.md) | A head that learns under noise |
 | | [leakage-defence](decisions/leakage-defence.md) | Noise against differences between sums |
@@ -64,6 +77,10 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
 | | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
 | | [image-integrity](decisions/image-integrity.md) | Strict decoders and exact sizes instead of guesses from pixels |
+| | [patient-budgets](decisions/patient-budgets.md) | A lifetime budget per patient |
+| Studies | [feasibility-counts](decisions/feasibility-counts.md) | Counting cases before a study |
+| | [evaluation-jobs](decisions/evaluation-jobs.md), [subgroups](decisions/subgroups.md) | A job that only evaluates; results by sex, age and view |
+| | [tracking](decisions/tracking.md) | MLflow and TensorBoard get a copy of the history |
 | Operations | [certificates-and-membership](decisions/certificates-and-membership.md) | Identities, the roster, renewal |
 | | [local-launcher](decisions/local-launcher.md) | No orphans and no port races |
 | | [interrupted-maintenance](decisions/interrupted-maintenance.md), [revocation-and-joining](decisions/revocation-and-joining.md) | Commands that apply completely or not at all; keys |
@@ -75,10 +92,14 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [one-live-format](decisions/one-live-format.md) | Hashes of stored bytes, frozen model formats, and no downgrade |
 | | [read-errors](decisions/read-errors.md), [replica-lag](decisions/replica-lag.md), [unverified-logs](decisions/unverified-logs.md) | Failed reads; health by progress; hospitals compare each generation's log |
 | | [declared-key-facts](decisions/declared-key-facts.md), [hubs-in-the-roster](decisions/hubs-in-the-roster.md) | Swap, key age and hubs are stated, not assumed |
+| | [servers-follow-the-roster](decisions/servers-follow-the-roster.md) | How a moved server reaches every node, and its former machine is fenced |
+| | [authority-succession](decisions/authority-succession.md) | Rotating and replacing the authority |
+| | [rolling-upgrades](decisions/rolling-upgrades.md) | Upgrades without a common day |
 | Evidence | [fault-injection](decisions/fault-injection.md), [history-checker](decisions/history-checker.md) | The benchmark and its check |
-| | [simulation](decisions/simulation.md) | The daemons on virtual time, and the faults that it found |
+| | [simulation](decisions/simulation.md), [simulating-many-jobs](decisions/simulating-many-jobs.md) | The daemons on virtual time, and the faults that it found |
 | | [separate-machines](decisions/separate-machines.md), [soak](decisions/soak.md) | Real power loss, and hours of rounds |
-| | [independent-check](decisions/independent-check.md) | Every promise against recorded traffic |
+| | [independent-check](decisions/independent-check.md), [traffic-check](decisions/traffic-check.md) | Every promise against recorded traffic, once and as a lasting test |
+| | [auditor-evidence](decisions/auditor-evidence.md) | What an auditor can verify |
 | | [code-review](decisions/code-review.md) | What a full reading found after all tests passed |
 | | [exhaustive-search](decisions/exhaustive-search.md) | Interleavings of three replicas |
 | | [proof-check](decisions/proof-check.md), [privacy-check](decisions/privacy-check.md), [deployment-check](decisions/deployment-check.md) | Checks by models that did not write the code |
@@ -90,22 +111,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | Speed | [round-roofline](decisions/round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](decisions/scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
 | | [aggregators](decisions/aggregators.md), [cpu-per-update](decisions/cpu-per-update.md), [round-cpu](decisions/round-cpu.md) | Beyond one event loop; the CPU time of an update |
-
-## Many jobs and shared key capacity
-
-- [Differences between cohorts](decisions/cohort-privacy.md)
-- [Staged blobs, and the CPU time of a commit](decisions/commit-cost.md)
-- [Choosing holders by price](decisions/holder-prices.md)
-- [Starting, changing and ending many jobs](decisions/job-control.md)
-- [Sharing the key between jobs](decisions/key-allocator.md)
-- [A site's own outage is not its route's fault](decisions/route-avoidance.md)
-- [Key pools that several links share](decisions/shared-key-pools.md)
-- [Many jobs at one hospital](decisions/site-jobs.md)
-- [One verdict for many jobs](decisions/status-of-many-jobs.md)
-- [Prunes, the job index and recovery for interleaved jobs](decisions/storage-per-job.md)
-- [A stream per job on every connection](decisions/streams-per-job.md)
-- [A session, and one subscription per job](decisions/subscriptions.md)
-- [Waiting for failed sites while others fail](decisions/waiting-under-churn.md)
+| | [cpu-structure](decisions/cpu-structure.md) | Wakeups, key calls and the leader's thread; why 33 ms per update is out of reach |
 
 ## Switches that are off by default
 
