@@ -76,6 +76,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [pair-contrast](decisions/pair-contrast.md), [small-rosters](decisions/small-rosters.md) | Training without a center; case mix with 12 to 20 hospitals |
 | | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
 | | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
+| | [flower-apps](decisions/flower-apps.md) | Running an app of Flower's message API unmodified |
 | | [image-integrity](decisions/image-integrity.md) | Strict decoders and exact sizes instead of guesses from pixels |
 | | [patient-budgets](decisions/patient-budgets.md) | A lifetime budget per patient |
 | Studies | [feasibility-counts](decisions/feasibility-counts.md) | Counting cases before a study |

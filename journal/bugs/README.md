@@ -1,6 +1,7 @@
-# Bugs of 0.3.0
+# Bugs
 
-One file per bug, and per bug that a fix caused. The project's [README](../../README.md#known-issues) lists those that are still open.
+One file per bug, and per bug that a fix caused. A file describes its own time: what it calls open may since have been fixed, or documented as a limit.
+The project's [README](../../README.md#known-issues) lists the bugs that are open today.
 
 - [A 16-bit color PNG lost its low byte](16-bit-color-png.md)
 - [A job command that had timed out ran later](abandoned-job-command-ran-later.md)
@@ -108,8 +109,8 @@ One file per bug, and per bug that a fix caused. The project's [README](../../RE
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [Removing too many hubs stopped all rounds](hub-cannot-be-replaced.md)
 - [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
-- [A leader's hung disk and a dead follower pause the rounds (open)](hung-leader-with-a-dead-follower.md)
-- [A server with a hung write does not exit on SIGTERM (open)](hung-write-blocks-the-exit.md)
+- [A leader's hung disk and a dead follower paused the rounds](hung-leader-with-a-dead-follower.md)
+- [A server with a hung write did not exit on SIGTERM](hung-write-blocks-the-exit.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
 - [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
@@ -250,7 +251,7 @@ One file per bug, and per bug that a fix caused. The project's [README](../../RE
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
-- [A route fault hides a failed etcd member from a rolling restart (open)](route-fault-hides-etcd-fault.md)
+- [A route fault hid a failed etcd member from a rolling restart](route-fault-hides-etcd-fault.md)
 - [A route that broke only uploads stopped all rounds](route-that-breaks-uploads.md)
 - [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
