@@ -36,17 +36,21 @@ async def listen(
 ) -> AsyncIterator[int]:
     """Yield the bound port, and accept connections until the block ends. `setting_name` is the key of `address`."""
     host = None if address.host in WILDCARD_HOSTS and address.port else address.host
-    try:
-        server = await asyncio.get_running_loop().create_server(
-            create_protocol, host, address.port, start_serving=False
-        )
-    except OSError as error:
-        raise PadsumError(f"cannot listen on {setting_name and f'{setting_name}='}{address}: {error}") from None
-    with contextlib.closing(server), contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.socket(fileno=socket.dup(item.fileno()))) for item in server.sockets]
-        for listener in listeners:
-            listener.setblocking(False)
-            listener.listen(LISTEN_BACKLOG)
+    with contextlib.ExitStack() as stack:
+        try:
+            server = await asyncio.get_running_loop().create_server(
+                create_protocol, host, address.port, start_serving=False
+            )
+            stack.callback(server.close)
+            listeners = [
+                stack.enter_context(socket.socket(fileno=socket.dup(item.fileno()))) for item in server.sockets
+            ]
+            for listener in listeners:
+                listener.setblocking(False)
+                # With SO_REUSEADDR, two processes can bind one port. The second then fails only here.
+                listener.listen(LISTEN_BACKLOG)
+        except OSError as error:
+            raise PadsumError(f"cannot listen on {setting_name and f'{setting_name}='}{address}: {error}") from None
         tasks = {asyncio.create_task(_accept_sockets(item, context, create_protocol)) for item in listeners}
         try:
             yield listeners[0].getsockname()[1]
