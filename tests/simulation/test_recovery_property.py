@@ -1,4 +1,5 @@
 from typing import NamedTuple
+from unittest import mock
 
 import pytest
 
@@ -116,6 +117,8 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
     assert any("dec_keys returned status=400" in detail for detail in details)
 
 
+# Below that size, spares and skips cost no key, so the tiny model's rounds would survive a stall of real ones.
+@mock.patch("padsum.scheduling.scheduler.MIN_BUFFERED_PAD_BYTES", 0)
 @pytest.mark.parametrize("name", STALLS)
 def test_recovery_property_catches_planted_stall(monkeypatch, name):
     stall = STALLS[name]
