@@ -13,6 +13,10 @@ def format_bytes(byte_count: float) -> str:
     return f"{byte_count:.0f} B"
 
 
+def format_missing_extra(error: ModuleNotFoundError, extra: str) -> str:
+    return f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory'
+
+
 def format_names(names: Sequence[object], total_count: int, max_count: int = MAX_NAMED_COUNT) -> str:
     text = ", ".join(map(str, names[:max_count]))
     return text if total_count <= max_count else f"{text} and {total_count - max_count} more"

@@ -1,11 +1,15 @@
 """Without a GPU, the tests of a device run on a second copy of the module on the CPU."""
 
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from padsum.errors import ConfigError
+from padsum.learning.job import JobSpec
+from padsum.learning.plugins.hosting import PluginHost
+from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import ClipSettings, PluginSetupError, TrainerContext, TrainerError
 
@@ -147,3 +151,10 @@ def test_unusable_device_is_named():
         LearningSettings(device="gpu")
     with pytest.raises(PluginSetupError, match=r"learning\.device='cuda:99' is unavailable"):
         ModuleTrainer(create_perceptron, replace(CONTEXT, device="cuda:99"))
+
+
+def test_hospital_reports_a_missing_gpu_as_a_setup_error():
+    job = JobSpec(trainer="torch:padsum.learning.examples.torch_head:create_model")
+    host = PluginHost(LearningSettings(trainer=job.trainer, device="cuda:99"), 0)
+    with closing(host), pytest.raises(PluginSetupError, match=r"learning\.device='cuda:99' is unavailable"):
+        host.open_plugin(JobProgress(job, "ab", 1))

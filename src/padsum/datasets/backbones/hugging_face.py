@@ -34,6 +34,7 @@ class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
 
 def load_hugging_face_backbone(source: str, image_size: int | None, device_name: str) -> TorchBackbone:
     """`source` is a directory or `REPOSITORY[#REVISION]`. The identity has the files' digest, or the commit."""
+    transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call, unused-ignore]
     directory, origin = _locate_files(source)
     if not (directory / _PREPROCESSOR_NAME).is_file():
         raise BackboneError(
@@ -72,7 +73,6 @@ def _locate_files(source: str) -> tuple[Path, str]:
 def _load_model(directory: Path, source: str) -> Any:
     library: Any = transformers
     library.logging.set_verbosity_error()  # Every worker would list the checkpoint's unused classifier.
-    library.logging.disable_progress_bar()
     model, report = library.AutoModel.from_pretrained(
         directory, dtype=torch.float32, use_safetensors=True, trust_remote_code=False, output_loading_info=True
     )

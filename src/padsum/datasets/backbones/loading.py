@@ -8,6 +8,7 @@ from padsum.datasets.backbones.backbone import Backbone, BackboneError
 from padsum.datasets.backbones.builtin import BUILTIN_IDENTITY, BuiltinBackbone
 from padsum.datasets.devices import CPU, check_device_name
 from padsum.errors import ConfigError
+from padsum.formatting import format_missing_extra
 
 EMBEDDINGS_PREFIX: Final = "embeddings:"
 BACKBONE_FORMS: Final = "builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE] or hf:MODEL[@SIZE]"
@@ -61,8 +62,6 @@ def load_backbone(name: str, device: str = CPU) -> Backbone:
     except (BackboneError, ConfigError):
         raise
     except ModuleNotFoundError as error:
-        raise BackboneError(
-            f'backbone={name!r} needs {error.name}: run `pip install ".[{kind}]"` in the padsum source directory'
-        ) from error
+        raise BackboneError(f"backbone={name!r} {format_missing_extra(error, kind)}") from error
     except Exception as error:  # The errors of onnxruntime, torch and the model hub share no narrower base class.
         raise BackboneError(f"cannot load backbone={name!r}: {error}") from error

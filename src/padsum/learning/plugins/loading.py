@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from padsum.formatting import format_missing_extra
 from padsum.learning.job import FLOWER_PREFIX, MODULE_PREFIX, is_module_path
 from padsum.learning.trainer import Plugin, PluginSetupError, Trainer, TrainerContext, TrainerError
 
@@ -36,7 +37,7 @@ def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
         try:
             from padsum.learning.plugins.flower import create_flower_trainer
         except ModuleNotFoundError as error:
-            raise _describe_missing_extra(error, "flower") from error
+            raise PluginSetupError(format_missing_extra(error, "flower")) from error
         module, target = _import_attribute(import_path.removeprefix(FLOWER_PREFIX))
         source_path = getattr(module, "__file__", None)
         return create_flower_trainer(target, context, Path(source_path) if source_path else None)
@@ -44,7 +45,7 @@ def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
         try:
             from padsum.learning.pytorch.trainer import ModuleTrainer
         except ModuleNotFoundError as error:
-            raise _describe_missing_extra(error, "torch") from error
+            raise PluginSetupError(format_missing_extra(error, "torch")) from error
         return ModuleTrainer(import_object(import_path.removeprefix(MODULE_PREFIX)), context)
     trainer = import_object(import_path)(context)
     if not isinstance(trainer, Trainer):
@@ -53,10 +54,6 @@ def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
             + (f"; for a torch.nn.Module, write {MODULE_PREFIX}{import_path}" if hasattr(trainer, "forward") else "")
         )
     return trainer
-
-
-def _describe_missing_extra(error: ModuleNotFoundError, extra: str) -> PluginSetupError:
-    return PluginSetupError(f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')
 
 
 def get_module_name(import_path: str) -> str:

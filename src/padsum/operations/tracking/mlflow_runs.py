@@ -3,8 +3,9 @@
 import os
 import time
 
-from padsum.errors import PadsumError
-from padsum.operations.tracking.runs import TrackedRun, describe_missing_extra
+from padsum.errors import ConfigError, PadsumError
+from padsum.formatting import format_missing_extra
+from padsum.operations.tracking.runs import TrackedRun
 
 _KEY_TAG = "padsum_job"
 
@@ -16,7 +17,7 @@ def write_run(run: TrackedRun, tracking_uri: str | None, experiment_name: str) -
         from mlflow import MlflowClient
         from mlflow.entities import Metric, Param
     except ModuleNotFoundError as error:
-        raise describe_missing_extra(error, "mlflow") from error
+        raise ConfigError(f"MLflow {format_missing_extra(error, 'mlflow')}") from error
     try:
         client = MlflowClient(tracking_uri)
         experiment = client.get_experiment_by_name(experiment_name)

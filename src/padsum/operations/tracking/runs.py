@@ -84,7 +84,3 @@ def _create_names(texts: Iterable[str]) -> list[str]:
             name += "_"
         names[name] = None
     return list(names)
-
-
-def describe_missing_extra(error: ModuleNotFoundError, extra: str) -> ConfigError:
-    return ConfigError(f'{extra} needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')

@@ -4,8 +4,9 @@ import tempfile
 from pathlib import Path
 from typing import Final
 
-from padsum.errors import PadsumError
-from padsum.operations.tracking.runs import TrackedRun, describe_missing_extra
+from padsum.errors import ConfigError, PadsumError
+from padsum.formatting import format_missing_extra
+from padsum.operations.tracking.runs import TrackedRun
 from padsum.storage import write_durably
 
 _FILE_SUFFIX: Final = ".padsum"
@@ -18,7 +19,7 @@ def write_run(run: TrackedRun, log_directory: Path) -> Path:
         from tensorboardX import SummaryWriter
         from tensorboardX.summary import hparams
     except ModuleNotFoundError as error:
-        raise describe_missing_extra(error, "tensorboard") from error
+        raise ConfigError(f"TensorBoard {format_missing_extra(error, 'tensorboard')}") from error
     run_directory = log_directory.absolute() / f"{run.name}-{run.key[:_KEY_LENGTH]}"
     try:
         run_directory.mkdir(parents=True, exist_ok=True)
