@@ -19,7 +19,6 @@ class Stall(NamedTuple):
 
     traits: dict
     wrappers: dict
-    constants: tuple[tuple[str, int], ...] = ()
 
 
 STALLS = {
@@ -59,8 +58,6 @@ STALLS = {
                 measure(self, stock, rates, is_short & False, now)
             ),
         },
-        # The stall also needs a leader that counts a tiny pad with less key than it takes from a device.
-        (("scheduling.scheduler.MIN_BUFFERED_PAD_BYTES", 0),),
     ),
 }
 
@@ -123,8 +120,6 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
 def test_recovery_property_catches_planted_stall(monkeypatch, name):
     stall = STALLS[name]
     plant_wrappers(monkeypatch, stall.wrappers)
-    for constant_name, value in stall.constants:
-        monkeypatch.setattr(f"padsum.{constant_name}", value)
     for seed in range(MAX_SEED_COUNT):
         try:
             SmallRecoverySimulation(seed, **stall.traits).run()
