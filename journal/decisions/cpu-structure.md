@@ -2,7 +2,7 @@
 
 **Problem.** The targets were 33 ms of CPU per update on `reference`, 80 ms on `field_network`, and 1,600,000 updates/h on `jobs_unlimited_key`.
 On an idle 32-core AMD EPYC virtual machine, `1779c881` had 73 ms, 211 ms (on 8 cores) and 1,117,620. [Two](cpu-per-update.md) [attempts](round-cpu.md) had tuned
-functions, so this one counted events and tried to remove whole classes of them. **Both CPU targets are missed by far.**
+functions, so this one counted events and tried to remove whole classes of them. **All three targets are missed, the CPU targets by far.**
 
 Figures without a remark are from that model under a load of 45 to 110, in ms per update. The profiles come from a `SIGPROF` handler in C that walks the
 interrupted thread's Python frames, so they count CPU time in all threads and no waiting. It adds about 7%. Rows of two profiles are good to about 10%.
@@ -41,6 +41,24 @@ On `field_network` a hospital makes about 50 key requests per update, and polls 
 **A leader whose thread is busy relays no hospital.** Below 100 hospitals it took a third of them, which is right where links are the limit. With eight unpaced jobs its thread
 is the limit, and half of the cores were idle. It now measures that thread. A rule by uploads per second would need no clock, but would give up a link that limits the rate.
 
+Without hospitals, that thread spent 565 ms per second at 4.7 rounds: 65 on planning, 78 on decoding and storing sums, 52 on responses, 38 on closing, 27 on stock reports.
+Responses are now verified together once they suffice, and one by one only if the batch fails. That, a cached decoder for the check of a sum's tags and a table
+of inverses save an estimated tenth of the thread. They are not in the figures below, and were not timed alone.
+
+## Results
+
+These include all other changes between the commits. No run had a violation.
+
+| | `1779c881` | After | Conditions |
+|---|---|---|---|
+| `reference`, ms per update | 83.0; 82.3 | 76.4; 75.6 | Two pairs of 90 s, side by side, at a load of 37 and 66 |
+| The same: updates/h | 150,920; 151,080 | 154,240; 147,800 | |
+| `field_network`, ms per update | 211 | 169 | One run each, on 8 cores of the idle machine; the second beside three other scenarios |
+| The same: updates/h | 99,480 | 104,323 | |
+| `jobs_unlimited_key`, updates/h | 1,117,620 | 1,304,495 | One run each, idle machine. Without its faults: 1,317,035 |
+
+The last still leaves 15 of 32 cores idle, and its rounds wait at the leader. `unlimited_key` gave 744,140 in one run, where `ac01ed3` had 808,000; the cause is not known.
+
 ## Roofline
 
 | `reference` | ms |
@@ -52,7 +70,7 @@ is the limit, and half of the cores were idle. It now measures that thread. A ru
 | etcd | 2 |
 | Sum | 30 |
 
-A target of 33 thus leaves 3 ms for all interpreted code, which takes 30. Only compiled state machines and kernels would come near it.
+These are estimates. A target of 33 thus leaves 3 ms for all interpreted code, which takes 30. Only compiled state machines and kernels would come near it.
 On `field_network`, the standard's 16 KB per request need 27 requests per update, at about 1.2 ms for both ends, and JSON for 3,400 keys.
 
 ## Tried or considered, and not kept
