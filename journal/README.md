@@ -77,6 +77,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
 | | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
 | | [flower-apps](decisions/flower-apps.md) | Running an app of Flower's message API unmodified |
+| | [gpu](decisions/gpu.md) | Hugging Face backbones, and GPUs for imports and modules |
 | | [image-integrity](decisions/image-integrity.md) | Strict decoders and exact sizes instead of guesses from pixels |
 | | [patient-budgets](decisions/patient-budgets.md) | A lifetime budget per patient |
 | Studies | [feasibility-counts](decisions/feasibility-counts.md) | Counting cases before a study |
@@ -96,6 +97,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [servers-follow-the-roster](decisions/servers-follow-the-roster.md) | How a moved server reaches every node, and its former machine is fenced |
 | | [authority-succession](decisions/authority-succession.md) | Rotating and replacing the authority |
 | | [rolling-upgrades](decisions/rolling-upgrades.md) | Upgrades without a common day |
+| | [operators-tools](decisions/operators-tools.md) | The age of a backup, liveness probes, and tests of the alerts |
 | Evidence | [fault-injection](decisions/fault-injection.md), [history-checker](decisions/history-checker.md) | The benchmark and its check |
 | | [simulation](decisions/simulation.md), [simulating-many-jobs](decisions/simulating-many-jobs.md) | The daemons on virtual time, and the faults that it found |
 | | [separate-machines](decisions/separate-machines.md), [soak](decisions/soak.md) | Real power loss, and hours of rounds |
