@@ -60,6 +60,8 @@ class JobFaults(ReadFaults):
 
 
 class JobSimulation(Simulation):
+    round_counts = (5, 5, 8, 22)
+
     def __init__(self, seed, *, fault_kinds=(), **options):
         super().__init__(seed, hospital_count=HOSPITAL_COUNT, **options)
         generator = self.generator
@@ -125,7 +127,7 @@ class JobSimulation(Simulation):
         if self._epsilon > MIN_EPSILON and (variant := generator.choice((None, "hospital_ids", "dataset"))):
             cohort_ids = tuple(sorted(generator.sample(hospital_ids, HOSPITAL_COUNT - 1)))
             fields = {variant: cohort_ids if variant == "hospital_ids" else SECOND_DATASET_NAME}
-        privacy, round_count = PrivacySettings(epsilon=self._epsilon), generator.choice((5, 5, 8, 22))
+        privacy, round_count = PrivacySettings(epsilon=self._epsilon), generator.choice(self.round_counts)
         job = build_job(rounds=round_count, parameter_count=25, privacy=privacy, evaluation_interval=4, **fields)
         model = create_model(job, signer=SIGNER, job_number=len(self.budgets.job_budgets) + 1)
         self.budgets.job_budgets[model.job_id] = compute_cost_limit(self._epsilon, DELTA)

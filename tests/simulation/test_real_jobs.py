@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from padsum.learning.privacy.budget import HospitalBudget
 from tests.simulation.loop import ViolationError
-from tests.simulation.real_jobs import JobSimulation
+from tests.simulation.real_jobs import MIN_EPSILON, JobSimulation
 from tests.support.planting import plant_wrappers, return_constant
 
 BATCH_SIZE = 5
@@ -50,6 +50,16 @@ BUGS = {
 }
 
 
+class SpendingSimulation(JobSimulation):
+    """Jobs of one round spend their whole budget before the faults end, so two of them exceed the lifetime limit."""
+
+    round_counts = (1,)
+
+    def _create_job(self):
+        self._epsilon = 8.0 if self._epsilon > MIN_EPSILON else MIN_EPSILON
+        return super()._create_job()
+
+
 @pytest.mark.parametrize("first_seed", range(0, 20, BATCH_SIZE))
 def test_budgets_and_consent_hold(first_seed):
     for seed in range(first_seed, first_seed + BATCH_SIZE):
@@ -65,9 +75,10 @@ def test_trace_depends_only_on_the_seed():
 def test_planted_bug_is_found(monkeypatch, name):
     expected_violation, fault_kinds, wrappers = BUGS[name]
     plant_wrappers(monkeypatch, wrappers)
+    simulation_type = SpendingSimulation if name == "admission_ignores_earlier_jobs" else JobSimulation
     with pytest.raises(ViolationError, match=expected_violation):
         for seed in range(10):
-            JobSimulation(seed, fault_kinds=fault_kinds).run()
+            simulation_type(seed, fault_kinds=fault_kinds).run()
 
 
 def test_hospitals_keep_their_limits_if_the_leader_admits_every_job(monkeypatch):
@@ -80,7 +91,7 @@ def test_hospitals_keep_their_limits_if_the_leader_admits_every_job(monkeypatch)
 
     monkeypatch.setattr(HospitalBudget, "find_shortage", record_shortage)
     for seed in range(10):
-        JobSimulation(seed, fault_kinds=("prune",)).run()
+        SpendingSimulation(seed, fault_kinds=("prune",)).run()
         if any(problems):
             return
     pytest.fail("no hospital has had to refuse a job")
