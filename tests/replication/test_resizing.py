@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
 from padsum.config.federation import CoordinatorSpec
+from padsum.coordinator.monitoring.server_problems import describe_resizing
 from padsum.errors import ConfigError
 from padsum.operations import resizing
 from padsum.operations.authority import load_authority
@@ -39,8 +41,15 @@ async def wait_for_count(cluster, count):
     await wait_until_async(has_count, f"the log has {count} replicas")
 
 
+def report_roster(cluster, hospital_ids):
+    version = load_authority(cluster.directory).read_roster().roster.version
+    for replica, hospital_id in itertools.product(cluster.replicas.values(), hospital_ids):
+        replica.observe_roster_version(hospital_id, version)
+
+
 async def grow(cluster):
     await request_count(cluster, 5)
+    report_roster(cluster, HOSPITAL_IDS)
     cluster.start(3, 4)
     await wait_for_count(cluster, 5)
     await cluster.wait_until_healthy()
@@ -82,6 +91,24 @@ async def test_two_disks_from_when_they_were_the_only_voters_start_no_generation
     assert all(replica.leader_id is None for replica in cluster.replicas.values())
     cluster.start(3, 4)
     await cluster.assert_no_loss()
+
+
+async def test_growth_waits_while_the_hospitals_without_its_roster_could_verify_an_old_log(cluster):
+    report_roster(cluster, HOSPITAL_IDS)
+    await request_count(cluster, 5)
+    report_roster(cluster, HOSPITAL_IDS[1:])
+    cluster.start(3, 4)
+    leader = cluster.replicas[(await cluster.find_leader())[0]]
+    await wait_until_async(
+        lambda: leader.get_status().replica_counts != (3,) or not leader.get_status().awaited_ids, "3 and 4 are ready"
+    )
+    await cluster.save_rounds(3)
+    assert leader.get_status().replica_counts == (3,)
+    assert "waits until 1 more of the hospitals" in describe_resizing(leader.get_status())
+
+    report_roster(cluster, HOSPITAL_IDS[:1])
+
+    await wait_for_count(cluster, 5)
 
 
 async def test_former_replicas_leave_etcd_although_one_is_down(cluster):

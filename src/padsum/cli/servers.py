@@ -86,7 +86,7 @@ def resize_coordinators(
     publish_members(directory)
     if problem := _wait_for_count(directory, count, 0.0):
         print(f"Start {directory / 'coordinator-3'} and {directory / 'coordinator-4'}, unless they run: {problem}.")
-        print("It completes by itself once all five have the log. Until then, `padsum status` warns of it.")
+        print("It completes by itself once all five have the log, and most hospitals the roster. See `padsum status`.")
     else:
         print("The federation has 5 coordinators.")
 

@@ -21,7 +21,7 @@ from padsum.datapath.silence import LINK_TIMEOUT_S, get_silence_timeout
 from padsum.datapath.status import AggregatorStatus
 from padsum.events import MessageRefused, Observer
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import RosterOffer, Witness
+from padsum.protocol.messages import RosterOffer, StockReport, Witness
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import truncate_text
 from padsum.transport.connection import Connection, ConnectionClosedError
@@ -128,6 +128,9 @@ class HospitalConnections:
                     self._offer_roster(signed_roster)
                 except ProtocolError as error:
                     aggregator.link.send(messages.Refuse(connection_id, truncate_text(error)))
+            case messages.Received(_, hospital_id, StockReport(roster_version=version)) if self.term is not None:
+                self._replica.observe_roster_version(hospital_id, version)
+                self.term.handle_notice(aggregator, notice)
             case messages.NewerRoster(signed_roster):
                 with contextlib.suppress(ProtocolError):
                     self._offer_roster(signed_roster)

@@ -210,6 +210,9 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnesses.observe_entry(hospital_id, entry)
         self._witnessed_job_ids[hospital_id] = job_ids
 
+    def observe_roster_version(self, hospital_id: int, version: int) -> None:
+        self._witnesses.observe_roster_version(hospital_id, version)
+
     def get_unverified_reason(self) -> str | None:
         """Return why this replica's log may be an old one although nothing contradicts it."""
         return self._staleness.describe_wait() if self._staleness.is_pending(self._machine.view) else None
@@ -219,7 +222,11 @@ class RoundReplica(Replica[Entry, LogState]):
             raise requests.UnverifiedLogError(reason)
 
     def get_status(self) -> ReplicationStatus:
-        return replace(super().get_status(), unverified_reason=self.get_unverified_reason())
+        return replace(
+            super().get_status(),
+            unverified_reason=self.get_unverified_reason(),
+            awaited_hospital_count=0 if self._leadership is None else self._count_awaited_witnesses(),
+        )
 
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
@@ -291,6 +298,12 @@ class RoundReplica(Replica[Entry, LogState]):
 
     def _get_target_count(self) -> int:
         return counts[-1] if (counts := self._get_committed_counts()) else self._peers.coordinators.initial_count
+
+    def _count_awaited_witnesses(self) -> int:
+        state = self.state
+        if state.signed_roster is None or self._get_target_count() <= self._get_replica_counts(state)[-1]:
+            return 0
+        return self._witnesses.count_awaited_hospitals(state.signed_roster.roster)
 
     def _get_committed_counts(self) -> tuple[int, ...]:
         return () if (committed := self.state.signed_roster) is None else committed.roster.coordinator_counts

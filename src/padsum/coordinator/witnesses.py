@@ -41,9 +41,18 @@ class Witnesses:
         self._answered_at: dict[int, float] = {}
         self._unknown: dict[int, Entry] = {}
         self._unverified: dict[int, Entry] = {}
+        self._roster_versions: dict[int, int] = {}
 
     def observe_entry(self, hospital_id: int, entry: Entry | None) -> None:
         self._unchecked[hospital_id] = get_monotonic_time(), entry
+
+    def observe_roster_version(self, hospital_id: int, version: int) -> None:
+        self._roster_versions[hospital_id] = version
+
+    def count_awaited_hospitals(self, roster: Roster) -> int:
+        """Return how many more must report `roster`, so that the others are too few to verify an earlier log."""
+        outdated_count = sum(self._roster_versions.get(key, 0) < roster.version for key in roster.hospital_ids)
+        return max(outdated_count - self.quorum_size + 1, 0)
 
     async def find_unknown_entries(self) -> tuple[Entry, ...]:
         """Return the entries that the log lacks. They are lost only if this is the newest log."""

@@ -120,6 +120,10 @@ class Driver(ABC, Generic[EntryT, StateT]):
         """Return the number of replicas in the committed roster."""
 
     @abstractmethod
+    def _count_awaited_witnesses(self) -> int:
+        """Return how many further witnesses need the committed roster before a change to more replicas may start."""
+
+    @abstractmethod
     def _get_lineage(self) -> Lineage: ...
 
     @abstractmethod
@@ -202,6 +206,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             comparer.held_positions,
             peers.coordinators.count,
             self._get_target_count(),
+            self._count_awaited_witnesses(),
         )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)

@@ -424,6 +424,7 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     roster_count: int = 0
     # From a leader: the replicas for which the change to `roster_count` waits.
     awaited_ids: tuple[int, ...] = ()
+    awaited_hospital_count: int = 0
 
     @property
     def is_resizing(self) -> bool:

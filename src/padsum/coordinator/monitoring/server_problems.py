@@ -25,7 +25,13 @@ _COORDINATOR_FAULTS = {
 
 
 def describe_resizing(status: ReplicationStatus) -> str:
-    progress = f"waits for {format_ids('coordinator', status.awaited_ids)}" if status.awaited_ids else "is in progress"
+    progress = "is in progress"
+    if status.awaited_ids:
+        progress = f"waits for {format_ids('coordinator', status.awaited_ids)}"
+    elif status.awaited_hospital_count:
+        progress = (
+            f"waits until {status.awaited_hospital_count} more of the hospitals have connected and have its roster"
+        )
     return f"the change to {status.roster_count} coordinators {progress}"
 
 

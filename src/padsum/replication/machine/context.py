@@ -24,6 +24,8 @@ class Observation(Struct, frozen=True):
     # The number of replicas in the latest known roster, and in the committed one. None: as at the machine's creation.
     roster_count: int | None = None
     target_count: int | None = None
+    # A change to more replicas waits until this many further witnesses have its roster.
+    awaited_witness_count: int = 0
 
 
 class View(Struct, frozen=True):
@@ -37,6 +39,7 @@ class View(Struct, frozen=True):
     down_ids: frozenset[int]
     failure_timeout_s: float
     held_positions: frozenset[LogPosition]
+    awaited_witness_count: int
 
     @property
     def replica_ids(self) -> frozenset[int]:

@@ -324,7 +324,9 @@ class LeaderRole:
     def _plan_replica_change(self, view: View) -> effects.ProposeReplicas | None:
         """Between the two entries of a change, each quorum has a majority of both numbers of replicas."""
         counts, target_count = view.quorum.counts, view.target_count
-        if counts == (target_count,) or view.own.replica_id >= target_count or self.list_awaited_ids(view):
+        if counts == (target_count,) or view.own.replica_id >= target_count:
+            return None
+        if view.awaited_witness_count or self.list_awaited_ids(view):
             return None
         return effects.ProposeReplicas(
             (target_count,) if target_count in counts else tuple(sorted((*counts, target_count)))

@@ -224,6 +224,7 @@ class ReplicaMachine:
             observation.down_ids,
             observation.failure_timeout_s,
             observation.held_positions,
+            observation.awaited_witness_count,
         )
 
     def _run_step(self, view: View) -> None:
