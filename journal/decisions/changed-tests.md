@@ -347,3 +347,20 @@ Renames, signatures and message texts are omitted. A row with a result was run; 
 | `Decline` instead of a closed connection; a renewal without publishing; a released model's version instead of its flag; the planted stall's new argument | As strict, judged only from their authors' descriptions. They follow new interfaces |
 
 Of the 33 numeric limits that the tests have lost or changed since ac01ed3, 32 were already gone at 4553f9af, where the earlier verdicts end. The other is the bisection's.
+
+## The last changes for many jobs
+
+A model that had written none of them read the lines that the tests have lost or changed from 2481916d to 49763b29. Only the Flower test was run for its verdict.
+
+| Change | Verdict and action |
+|---|---|
+| A Flower app's model: `mu > 0.1`, then `mu > 2 * abs(lr)` | Old limit wrong: clipping leaves 0.078. **New one loose:** it passes with any tiny update, or a wrong `lr`. The ratio was 11.9 and 12.0 in two runs; it must now be within 20% of 12, and `mu` above 0.03 |
+| `test_real_jobs.py`: the admission bug is planted in jobs of one round at epsilon 8 | Same assertions, on a workload that reaches the limit. The test without the leader's check uses it too, so a real bug at the hospitals still shows. **The random jobs alone no longer reach that limit** (0 of 20 seeds, by its author) |
+| The planted stalls run with `MIN_BUFFERED_PAD_BYTES = 0` | Same seeds and limits, and the property itself runs unpatched. The patch applies with and without the bug. It shows that the unpatched tiny model **cannot see this kind of device stall** |
+| `test_upgrade.py` expects two restarted coordinators to wait for upgraded hospitals, instead of an unverified leader | Weaker by design, as for two restarted voters above. The job must still continue once the sites are upgraded |
+| `test_broken_hospital.py` takes its baseline after the active rounds | Old test wrong: a round may list an upload from before the fault. Three further rounds must still omit the hospital |
+| `test_backfill.py`: the copied segments end at entry 48 instead of 56 | As strict. A segment now needs its successor's header, and the final log must still equal the source's byte for byte |
+| The simulation reads a hospital's last model from its disk, instead of from what it has shown | As strict, and closer to the promise |
+| A first version is compared once, instead of hashed once | As strict: the count is still 1, and other parameters are still refused |
+| Five refused modes of a secret instead of one; the metrics also cover the Grafana dashboard; a refused node restarts with another configuration | Stricter |
+| Stand-ins in `test_publication.py`, `test_storage_property.py` and the PyTorch trainer's test | Follow new interfaces, with the same assertions |

@@ -30,6 +30,8 @@ They then are all the voters, and nothing on them differs from an ordinary resta
 
 The first version compared only the latest roster's number with the log's. The search found the hole: the operator asks for three again while the two old disks run, and the numbers agree. So the roster keeps the history of numbers.
 
+The second version assumed that every hospital has the roster. An [independent check](changed-servers-check.md) forked the log with hospitals that had been down since before it, so a growth now waits for most of them.
+
 ## Evidence
 
 The search ran on the real machines, with five replicas, after any one fault at any step. Times are CPU-seconds on one core of a loaded 32-core machine.

@@ -71,8 +71,12 @@ On a shared machine with 32 cores and a load of 50 to 110. Each run has 18 hospi
 | 6 | 5 coordinators, a queue | 620 | 10,133 | 33 | 9 | 2 | only the checker's rule on exits |
 | 8 | 200 s, devices, replaced keys, a rotation of the authority | 247 | 4,000 | 22 | 10 | 2 | pass |
 | 9 | a queue, a replaced key, a rotation of the authority | 780 | 12,178 | 34 | 10 | 3 | pass |
+| 9101 | 60 s, 5 coordinators, at 6cc502b2 | 331 | 5,296 | 6 | 2 | 1 | pass |
+| 9102 | 60 s, at 2563e14f | 531 | 8,426 | 8 | 6 | 1 | pass |
+| 9103 | 60 s, 5 coordinators, shortly before 49763b29, whose code the restarted nodes had | 454 | 7,190 | 12 | 3 | 1 | pass |
+| 9104 | 60 s, 5 coordinators, at 49763b29 | 84 | 1,415 | 9 | 2 | 1 | pass |
 
-Saved rounds include those that a recovery has given up. A disruption is a restart, a read error, a new key, or an old, empty or restored disk at coordinators.
+The last four seeds ran after the speed work, at a lower load. Saved rounds include those that a recovery has given up. A disruption is a restart, a read error, a new key, or an old, empty or restored disk at coordinators.
 The script gained steps between the runs, so a seed now gives another run. No run has shown lost data or a wrong answer.
 
 Besides the errors that the tests plant in a recording, two were planted in a copy of the daemons, to test the tap itself. Without the fsync in `write_durably`,

@@ -177,7 +177,8 @@ def test_flower_project_with_the_message_api_trains(tmp_path):
         _, model_path = export_finished_model(cluster)
     # The app replies with the ServerApp's lr=0.25 and mu=3. Clipping keeps only the direction.
     lr, mu = safetensors.numpy.load_file(model_path)["arrays.0"][:2]
-    assert mu > 2 * abs(lr)
+    assert mu > 0.03
+    assert mu == pytest.approx(12 * lr, rel=0.2)
 
 
 def test_unmodified_flower_client_learns(tmp_path):
