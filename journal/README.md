@@ -109,6 +109,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [recovery-property](decisions/recovery-property.md), [summarized-histories](decisions/summarized-histories.md) | Liveness with a rate; a check in shards |
 | | [independent-check-0.3](decisions/independent-check-0.3.md), [privacy-check-0.3](decisions/privacy-check-0.3.md), [changed-tests](decisions/changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
 | | [independent-check-0.5](decisions/independent-check-0.5.md), [privacy-check-0.5](decisions/privacy-check-0.5.md) | The same for 0.5.0 |
+| | [changed-servers-check](decisions/changed-servers-check.md) | The same for changed servers; why a growth waits for the hospitals |
 | | [leads](decisions/leads.md) | Suspicions that nobody has tested |
 | | [unmerged-branch](decisions/unmerged-branch.md) | What was taken from a branch that failed CI |
 | Speed | [round-roofline](decisions/round-roofline.md) | Where a round's time goes, and what each change gained |
