@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import importlib
 import json
 from dataclasses import replace
 
@@ -169,7 +170,8 @@ def test_flower_client_needs_no_imported_data_set(tmp_path):
 
 
 def test_flower_project_with_the_message_api_trains(tmp_path):
-    project = pytest.importorskip("tests.learning.plugins.test_flower_app")
+    pytest.importorskip("flwr")
+    project = importlib.import_module("tests.learning.plugins.test_flower_app")
     trainer = project.write_project(tmp_path)
     (tmp_path / "job.toml").write_text(f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 2\nprivacy.enabled = false')
     with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None, "privacy": {"enabled": False}}) as cluster:
