@@ -63,8 +63,10 @@ def check_pauses(transcript, verdict):
             times = [item.time for item in transcript.list_messages(Upload) if item.hospital_id == pause.number]
         else:
             bodies = (entry.body for entry in transcript.list_entries(RoundSaved) if entry.body.job_id == pause.job_id)
-            times = [open_times.get(body.round_id, 0.0) - MAX_OPEN_DELAY_S for body in bodies]
-        count = sum(pause.ended_at < time < ended_at for time in times)
+            times = [open_times.get(body.round_id, 0.0) for body in bodies]
+        # A plan from before the pause may arrive late, but one from after the resumption cannot arrive early.
+        delay_s = 0.0 if pause.name == "site pause" else MAX_OPEN_DELAY_S
+        count = sum(pause.ended_at + delay_s < time < ended_at for time in times)
         verdict.expect("pause", not count, f"{count} uploads or rounds follow {pause}")
 
 
