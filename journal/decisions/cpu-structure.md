@@ -82,3 +82,13 @@ On `field_network`, the standard's 16 KB per request need 27 requests per update
 - **inotify for the consent files** misses changes on network storage, so the checks before each masked write stay.
 - **Optimistic decoding**, which verifies responses only after a wrong sum, would save the leader 5%, but no longer name a faulty holder whose response is not used.
 - **Cheaper fingerprints of key IDs** would save 2.5 ms on `field_network`, for a third format of their record.
+
+## On an idle machine
+
+| Load | `ac01ed3` | `1779c881` | Later |
+|---|---|---|---|
+| `unlimited_key`, 20 s, three alternating runs | 797,940; 760,680; 759,780 | | 711,720; 745,763; 758,352 (`d7b56f13`), with the same 54 ms per update |
+| `jobs_unlimited_key`, one run each | | 1,117,620 | 1,304,495 (`9e75123f`); 1,455,750 with batched response checks (`d7b56f13`) |
+| `hospitals_1000`, one run each | | 1,246,480 with 64 hubs and no kill | 1,058,544 with 128 hubs and a killed leader (`d7b56f13`): 87 ms per update, and 295 KB of key |
+
+At 1,000 hospitals the machine's CPU binds: 2,200,000 updates per hour would leave about 45 ms per update on 32 virtual cores.
