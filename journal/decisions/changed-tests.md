@@ -364,3 +364,13 @@ A model that had written none of them read the lines that the tests have lost or
 | A first version is compared once, instead of hashed once | As strict: the count is still 1, and other parameters are still refused |
 | Five refused modes of a secret instead of one; the metrics also cover the Grafana dashboard; a refused node restarts with another configuration | Stricter |
 | Stand-ins in `test_publication.py`, `test_storage_property.py` and the PyTorch trainer's test | Follow new interfaces, with the same assertions |
+
+## Three late changes
+
+A model that had written none of them read these. It ran the Flower test with Flower installed, and the traffic checker on the recording of the failed run. The resizing tests were only read.
+
+| Change | Verdict |
+|---|---|
+| 5dbbe03f: the pause check ends when `job resume` starts, instead of 1 s later | Old check wrong: the allowance for late plans moved both ends. The rejected round opened 0.85 s after the command had started, and 0.05 s after a hospital had seen the entry that resumes the job. The recording now passes; both planted errors are still reported, as is that round if the command is removed or moved 0.9 s later. **Narrower by 1 s:** the job was still paused for about 0.8 s of it, and only 1.04 s of this pause is checked, with a round interval of 1 s. Ending at the resuming entry would be stricter. Site pauses and stops are checked as before |
+| 217f735c: the Flower project's cluster test skips on `flwr`, instead of on another test module | Stricter: same assertions, and any other import error now fails it. Without Flower it had failed on a partly imported module. With Flower it passes, and `.ci/run` repeats files with a skipped test after installing Flower |
+| 49763b29: `grow` in `test_resizing.py` reports the roster for every hospital | As strict: it meets a new precondition of growth, and its two callers keep their assertions. A new test requires growth to wait for the last missing report. The reports are injected; `test_changed_servers.py` grows with those of real hospitals |
