@@ -92,3 +92,14 @@ On `field_network`, the standard's 16 KB per request need 27 requests per update
 | `hospitals_1000`, one run each | | 1,246,480 with 64 hubs and no kill | 1,058,544 with 128 hubs and a killed leader (`d7b56f13`): 87 ms per update, and 295 KB of key |
 
 At 1,000 hospitals the machine's CPU binds: 2,200,000 updates per hour would leave about 45 ms per update on 32 virtual cores.
+
+Three alternating runs of 100 s, four scenarios side by side on 8 virtual cores each. Updates per hour, then CPU ms per update:
+
+| Scenario | `ac01ed3` | `5dbbe03f` |
+|---|---|---|
+| `reference` | 159,984; 160,561; 156,528 at 68.6; 66.7; 65.6 | 157,500; 158,040; 157,501 at 61.8; 62.0; 62.2 |
+| `wan` | 125,784; 124,920; 127,224 at 78.1; 76.6; 73.3 | 140,473; 140,832; 140,509 at 67.5; 67.5; 67.9 |
+| `site_churn` | 19,764; 29,700; 25,164 | 108,901; 103,285; 102,528 |
+| `field_network` | 107,172; 109,116; 108,792 at 203; 197; 191 | 102,168; 104,220; 102,348 at 166; 162; 165 |
+
+`field_network` has lost 6%, and the cause is unknown. `1779c881` gave 99,480 in a run of 60 s, so the loss may be older than the changes above.
