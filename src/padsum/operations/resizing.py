@@ -38,6 +38,8 @@ POLL_INTERVAL_S = 0.25
 # A leader that must leave first lets its rounds end.
 CHANGE_TIMEOUT_S = 120.0
 REPORT_DELAY_S = 3.0
+# While rounds are saved, the disks always trail the leader's commit index by a heartbeat or so.
+RECORD_TIMEOUT_S = 10.0
 
 
 def request_five_coordinators(authority: Authority, specs: Sequence[CoordinatorSpec]) -> list[NodeConfig]:
@@ -124,7 +126,7 @@ async def wait_for_count(
         if (leader := find_leader_status(statuses)) is not None:
             problem = describe_resizing(leader)
             if leader.replica_counts == (count,):
-                commit_index = commit_index or leader.commit_index
+                commit_index, timeout_s = commit_index or leader.commit_index, max(timeout_s, RECORD_TIMEOUT_S)
                 late_ids = [
                     item.coordinator_id for item in leader.replicas[:count] if item.saved_commit_index < commit_index
                 ]

@@ -1,0 +1,17 @@
+from types import SimpleNamespace
+
+from padsum.operations import resizing
+
+
+async def test_completed_growth_is_reported_although_the_disks_trail_a_busy_leader(monkeypatch):
+    async def get_replica_statuses():
+        index = next(commit_indexes)
+        replicas = [SimpleNamespace(coordinator_id=key, saved_commit_index=index - 1) for key in range(5)]
+        fields = {"coordinator_id": 0, "leader_id": 0, "term": 1, "waiting_for": None, "replica_counts": (5,)}
+        return {0: SimpleNamespace(**fields, commit_index=index, replicas=replicas)}
+
+    commit_indexes = iter(range(10, 100))
+    monkeypatch.setattr(resizing, "describe_resizing", lambda _: "the change waits")
+    monkeypatch.setattr(resizing, "replace", lambda status, **_: status)
+    client = SimpleNamespace(get_replica_statuses=get_replica_statuses)
+    assert await resizing.wait_for_count(client, 5, print, timeout_s=0.0) is None
