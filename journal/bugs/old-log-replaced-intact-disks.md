@@ -9,7 +9,7 @@ with the missing entry. Starting it overwrote its log. Three intact disks were l
 outranked a longer log, and a joiner truncated whatever differed.
 
 **Fix.** A log replaces another only if it covers that one's last committed model version: by hash, or by a later forced recovery.
-A leader that does not cover a joiner leaves its generation. [Replication](../../docs/replication.md#which-log-replaces-which) has the argument.
+A leader that does not cover a joiner leaves its generation. [Replication](../../docs/replication-proofs.md#which-log-replaces-which) has the argument.
 
 Designs that were dropped before they were built:
 

@@ -15,7 +15,7 @@ The first three were reasoned, not built.
 | A center per job | Two lists reveal a case mix. |
 | Each site centers on a noisy mean of its own | A charge and a stored secret per job, or a charge per restart. At the statistic's cost its error is 35 / patients with 384 features, as large as the features' spread at 100 patients. |
 | Each site centers on its exact mean | One patient moves every vector. With 14 labels, a quarter of the sensitivity affords a gain of only patients / 860. |
-| **Unit differences of pairs from different classes** | Chosen ([definition and proof](../../docs/privacy.md#pair-contrasts)). No release, charge or state. A pair's logit has no offset either. |
+| **Unit differences of pairs from different classes** | Chosen ([definition and proof](../../docs/privacy-proofs.md#pair-contrasts)). No release, charge or state. A pair's logit has no offset either. |
 
 AUC on the synthetic images, seeds 100 to 103, of which some cells have two:
 

@@ -7,7 +7,7 @@ The pneumonia images hid this, since 100 of them suffice for 0.91. The inputs we
 
 ## Design
 
-- **Class contrasts that read no parameter** ([definition and proof](../../docs/privacy.md#class-contrasts)). Liars can then forge only the feature statistic, which hospitals limit to what an
+- **Class contrasts that read no parameter** ([definition and proof](../../docs/privacy-proofs.md#class-contrasts)). Liars can then forge only the feature statistic, which hospitals limit to what an
   honest estimate can be. That replaces the head's roster weight. A hospital computes its values once per job, and the rounds only average the noise and the dropouts.
 - **A closed form instead of steps** (`discriminant.py`). A warm start enters as the prior mean.
 - **Whitening is a preconditioner,** folded into the weights. The parameter layout, the exports and ONNX are those of 0.4.0, so earlier models need no conversion.

@@ -50,7 +50,7 @@ def test_each_hospital_adds_the_whole_noise_at_four_bits(source):
 
 
 def compute_aliasing_bound(honest_count, steps):
-    """The series of docs/privacy.md, over the number of nonzero entries of a dual lattice vector."""
+    """The series of docs/privacy-proofs.md, over the number of nonzero entries of a dual lattice vector."""
     bound = 0.0
     for count in range(1, honest_count):
         exponent = -2 * math.pi**2 * steps**2 * max(1 - count / honest_count, 0.5)

@@ -22,5 +22,5 @@ def test_second_recovery_of_a_log_exceeds_the_first_although_an_entry_has_a_futu
         for age_s in (60, 120)
     )
     assert first_floor > 500 + 60 * MAX_IDS_PER_S
-    # Without any entry from the past, the time gives no order. docs/replication.md states that limit.
+    # Without any entry from the past, the time gives no order. docs/replication-proofs.md states that limit.
     assert (second_floor >= first_floor + 60 * MAX_IDS_PER_S) != bool(first_offset_s and last_offset_s)

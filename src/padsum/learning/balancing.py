@@ -2,7 +2,7 @@
 
 Per label, every value is one weight w times a mean of values within +-1: over the positives, the negatives or their
 pairs. Both classes share w, so no value counts a class. One patient moves each such product by at most 1
-(docs/privacy.md), and the squares of the factors on them add up to 1.
+(docs/privacy-proofs.md), and the squares of the factors on them add up to 1.
 """
 
 import math

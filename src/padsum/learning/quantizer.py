@@ -1,6 +1,6 @@
 """Noise and rounding: from real values to the integers that a hospital masks, and back from their sum.
 
-docs/privacy.md proves that the sum of the outputs is private. All arithmetic here is in units of the public step.
+docs/privacy-proofs.md proves that the sum of the outputs is private. All arithmetic is in units of the public step.
 """
 
 import math

@@ -12,7 +12,7 @@ from padsum.learning.job import MAX_EPSILON, PrivacySettings
 from padsum.learning.progress import COST_TOLERANCE, JobProgress
 from padsum.learning.settings import LearningSettings
 
-# Both cover the terms that rounding adds to epsilon and delta (docs/privacy.md), and COST_TOLERANCE.
+# Both cover the terms that rounding adds to epsilon and delta (docs/privacy-proofs.md), and COST_TOLERANCE.
 _EPSILON_MARGIN = 1e-4
 _RELATIVE_MARGIN = 1e-4
 _BISECTION_STEP_COUNT = 60

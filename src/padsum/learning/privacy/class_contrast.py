@@ -1,4 +1,4 @@
-"""The built-in head's training values under the hospital bound. docs/privacy.md proves their sensitivity.
+"""The built-in head's training values under the hospital bound. docs/privacy-proofs.md proves their sensitivity.
 
 The classes are the labels and "no finding". Each column is a weight times the difference between one class's mean input
 and a weighted mean of all classes' means. A class's weight stops growing at `max_weight`, so above it the expected

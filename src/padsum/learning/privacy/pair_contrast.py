@@ -1,4 +1,4 @@
-"""The class contrasts of a job without a feature statistic. docs/privacy.md proves their sensitivity.
+"""The class contrasts of a job without a feature statistic. docs/privacy-proofs.md proves their sensitivity.
 
 Without a center, the features' common offset takes up most of each unit vector, and shifts all logits. The difference
 of two images has no offset, so a column averages the unit differences between its class and the others.

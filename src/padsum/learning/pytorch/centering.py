@@ -27,7 +27,7 @@ def compute_mean_product(
 
 
 def get_centered_sensitivity(label_count: int) -> float:
-    """Return how far one patient can move a sum less its `compute_mean_product` (docs/privacy.md)."""
+    """Return how far one patient can move a sum less its `compute_mean_product` (docs/privacy-proofs.md)."""
     inputs, errors = _MAX_MEAN_INPUT, _MAX_MEAN_ERROR
     product_sensitivity = errors * math.hypot(1, inputs) + inputs * math.hypot(1, errors) + inputs * errors
     return 1 + (1 - 1 / label_count) * product_sensitivity

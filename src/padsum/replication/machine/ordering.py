@@ -1,4 +1,4 @@
-"""Decides which log may replace which. docs/replication.md has the argument.
+"""Decides which log may replace which. docs/replication-proofs.md has the argument.
 
 Ballots order the logs only while at most a minority of the disks has lost writes. Whatever the disks have lost, a
 log replaces another one only if it covers that one's work.

@@ -1,4 +1,4 @@
-"""Decides whether the replicas that are present hold every committed entry. docs/replication.md has the argument.
+"""Decides whether the present replicas hold every committed entry. docs/replication-proofs.md has the argument.
 
 An entry is on disk at a majority before it is committed. A replica that has restarted may have lost any of its
 writes, but at most a minority of the replicas has lost writes at one time.
