@@ -47,6 +47,21 @@ Giving up at once would have lost the statistic in most first jobs, whose hospit
 
 A separate job for the statistic would need a queue, and a second signature for `padsum init`. A separate approval code inside the job needs neither.
 
+## Which encoders are one backbone
+
+A module's key first hashed its trainer, options, tensors and initial parameters. A search over the hidden size, or a second label, then released one more center of the same features each time.
+The rejected options were reasoned, not built.
+
+| The key covers | Verdict |
+|---|---|
+| The image size and the feature count alone | Two unrelated encoders would share one center, which is worse than none. |
+| The encoder's tensors | Adapters of two ranks start as the same function, and freezing a layer changes no output. A hash also differs with the last bit of a computed tensor. |
+| **Four projections of the encoder's outputs for five random images, rounded to 0.1** | Chosen. The operator signs the unrounded values. |
+
+The values have a deviation of about 1.2, so two unrelated encoders collide with a probability of about 3e-7. Two machines that differ by 1e-6 round differently with one of about 4e-5, which costs one more center.
+Before it sums its features, a site recomputes the values under the job's parameters, and sends only noise if one differs by over 0.01. That also closes the centering round that liars could ask of a warm start.
+A check at loading would have been wrong: a site's factory need not have the job's initial parameters.
+
 ## Storage
 
 | Option | Verdict |

@@ -56,7 +56,7 @@ A cap that follows the typical site's size would cost less, but needs an earlier
 three quarters of the roster, and their second upload was free: 111.5% of the budget. An account now holds the roster's counts at its first reservation, and a site declines once a second release could be possible.
 
 **An encoder's center.** Its key covers all options and initial parameters, so each warm start released another center, and then discarded it. It no longer has that round, although liars can still ask for it, at its price.
-Two heads on one encoder still release two centers, whose difference can reveal a case mix as in 0.4.0.
+Two heads on one encoder still released two centers, until the key [followed the encoder's outputs](feature-statistic.md#which-encoders-are-one-backbone).
 
 ## The case-mix figures
 

@@ -73,6 +73,7 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A plug-in's tensor, which equals `scale` times its flat parameters, or their magnitude if `is_variance`.
 
     The first layout of a module with frozen tensors has their `frozen_fingerprint`, except in releases up to 0.3.0.
+    That of a module with an encoder has the `encoder_fingerprint` of its initial outputs, which names its center.
     """
 
     name: str
@@ -80,6 +81,7 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scale: float = 1.0
     is_variance: bool = False
     frozen_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    encoder_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def size(self) -> int:

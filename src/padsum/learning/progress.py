@@ -245,7 +245,7 @@ class JobProgress(msgspec.Struct, frozen=True):
         """The key of the feature statistic that the job computes or reuses, or "" if it can use none."""
         if not self.job.has_center or self.job.kind != "training" or self.signed_job is None or self.is_replay_only:
             return ""
-        return get_statistic_key(self.job, self.signed_job.decode_statement().parameter_digest)
+        return get_statistic_key(self.job)
 
     def describe_statistic(self) -> str:
         """Return the text for the status and the report, or "" if the job can use no feature statistic."""

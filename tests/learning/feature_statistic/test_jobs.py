@@ -130,7 +130,6 @@ def test_a_warm_start_with_an_encoder_releases_no_center_that_it_would_discard()
     assert create_encoder_model(is_warm_start=True).progress.kind == "evaluation"
 
 
-@pytest.mark.xfail(reason="the key covers every option and initial parameter", strict=True, raises=AssertionError)
 def test_two_heads_on_one_encoder_share_their_center():
     assert len({create_encoder_model(hidden_size=size).progress.statistic_key for size in (8, 16)}) == 1
 

@@ -13,6 +13,8 @@ from padsum.protocol.costs import Amount, JobId
 _BUDGET_SHARE: Final = 0.115
 # That share of the budget at epsilon 8. Later jobs inherit the statistic, so it has at least this much noise.
 _MAX_COST: Final = 0.32
+# A fingerprint's values have a deviation of about 1, and differ by about 1e-6 between machines.
+_FINGERPRINT_DIGIT_COUNT: Final = 1
 
 
 class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,16 +27,17 @@ class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cost: Amount
 
 
-def get_statistic_key(job: JobSpec, parameter_digest: bytes) -> str:
+def get_statistic_key(job: JobSpec) -> str:
     """Return the name under which the statistic is released once. A module's own encoder is a backbone by itself.
 
-    It omits `job.dataset`: two data sets of a site may have the same patients, or the same means.
+    It omits `job.dataset`: two data sets of a site may have the same patients, or the same means. An encoder is
+    identified by its outputs, so the head, the labels and any option that leaves those unchanged do not matter.
     """
     key = f"{job.backbone}/{job.feature_count}"
-    if job.image_size is None:
+    if not job.tensors or (fingerprint := job.tensors[0].encoder_fingerprint) is msgspec.UNSET:
         return key
-    encoder = msgspec.msgpack.encode((job.trainer, job.trainer_options, job.tensors, parameter_digest), order="sorted")
-    return f"{key}/{hashlib.sha256(encoder).hexdigest()[:16]}"
+    rounded = [round(value, _FINGERPRINT_DIGIT_COUNT) + 0.0 for value in fingerprint]  # The sum turns -0.0 into 0.0.
+    return f"{key}/{hashlib.sha256(msgspec.msgpack.encode(rounded)).hexdigest()[:16]}"
 
 
 def get_statistic_cost(budget: float) -> float:

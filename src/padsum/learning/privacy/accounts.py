@@ -48,7 +48,7 @@ class JobRevision(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields
 
 def compute_accounting_digest(statement: JobStatement) -> str:
     """Hash the settings that decide which patients bear a split's cost, and which feature statistic it pays for."""
-    job, statistic_key = statement.job, get_statistic_key(statement.job, statement.parameter_digest)
+    job, statistic_key = statement.job, get_statistic_key(statement.job)
     values = job.kind, job.include_train, job.dataset, job.hospital_ids, job.trainer, statistic_key
     return hashlib.sha256(msgspec.msgpack.encode((*values, job.privacy.enabled, job.hospital_level))).hexdigest()[:32]
 

@@ -1,4 +1,4 @@
-"""Compares a module's frozen tensors between machines, where a computed one can differ in its last bits."""
+"""Compares a module's frozen tensors and its encoder between machines, where results can differ in their last bits."""
 
 import math
 import zlib
@@ -18,6 +18,7 @@ from padsum.learning.trainer import TrainerError
 _PROJECTION_COUNT: Final = 4
 # About the smallest relative change of one tensor that is detected. Rounding changes a float32 value by 1e-7.
 _TOLERANCE: Final = 1e-4
+_ENCODER_TOLERANCE: Final = 0.01  # A tenth of the rounding in `get_statistic_key`.
 
 
 class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
@@ -82,6 +83,19 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
             "the model's frozen tensors differ from those with which the job was started; load the same checkpoint "
             "everywhere, and create random layers inside the factory, where padsum has seeded PyTorch"
         )
+
+
+def compute_encoder_fingerprint(network: Network, probe: Tensor) -> tuple[float, ...]:
+    """Return projections of the unit features of `probe` on random signs, under the network's current tensors."""
+    with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
+        torch.manual_seed(0)  # A layer may be random in evaluation mode too.
+        rows = [network.compute_unit_features(network.run_stem(image[None].clone())) for image in probe]
+    return tuple(np.round(_project_tensor("features", torch.cat(rows)), 7).tolist())
+
+
+def check_encoder_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
+    if len(fingerprint) != len(expected) or not np.allclose(fingerprint, expected, rtol=0, atol=_ENCODER_TOLERANCE):
+        raise TrainerError(f"the encoder's outputs have the fingerprint {fingerprint}, but the job names {expected}")
 
 
 def _index_tensors(values: object) -> dict[int, Tensor]:

@@ -28,7 +28,13 @@ from padsum.learning.feature_statistic.values import COUNT_WEIGHT, FEATURE_WEIGH
 from padsum.learning.job import find_whitened_tensor
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
-from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
+from padsum.learning.pytorch.fingerprint import (
+    check_encoder_fingerprint,
+    check_fingerprint,
+    compute_encoder_fingerprint,
+    compute_fingerprint,
+    list_tensors,
+)
 from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClipper, Tensors
 from padsum.learning.pytorch.graphs import BatchGraphs, load_for_inference
 from padsum.learning.pytorch.network import Network, TorchModel
@@ -100,6 +106,9 @@ class ModuleTrainer:
             layouts = network.build_layouts(self._label_count)
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
+            elif model.encoder is not None:
+                encoder_fingerprint = compute_encoder_fingerprint(network, self._probe)
+                layouts = (replace(layouts[0], encoder_fingerprint=encoder_fingerprint), *layouts[1:])
             # A hospital describes a running job as it is. A new job gets a fingerprint, also from an older model file.
             is_running = layouts is context.tensors and context.hospital_id is not None
             if layouts[0].frozen_fingerprint is UNSET and not is_running:
@@ -145,6 +154,10 @@ class ModuleTrainer:
         return self._initial_parameters.copy()
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
+        # A site releases one center per fingerprint, so a wrong one would give this encoder a second center.
+        if (expected := self._description.tensors[0].encoder_fingerprint) is not UNSET:
+            with load_for_inference(self._network, self._restore_tensors(parameters)):
+                check_encoder_fingerprint(compute_encoder_fingerprint(self._network, self._probe), expected)
         total = torch.zeros(self._description.feature_count)
         with load_for_inference(self._graphs.network, self._restore_tensors(parameters)):
             for rows, features in self._map_batches(
