@@ -117,17 +117,19 @@ async def restart_coordinators(
     remaining_ids = set(client.coordinators)
     find_unhealthy = partial(_find_unhealthy, client, remaining_ids)
     statuses = await _wait_until(client, find_unhealthy, timeout_s)
-    while remaining_ids:
-        replica_id = min(map(statuses.__getitem__, remaining_ids), key=_get_restart_order).coordinator_id
+    # Every member has a status, but `padsum resize-coordinators` can retire two at any time.
+    while member_ids := remaining_ids & statuses.keys():
+        replica_id = min(map(statuses.__getitem__, member_ids), key=_get_restart_order).coordinator_id
         if statuses[replica_id].leader_id == replica_id and describe_problem(statuses) is None:
             # A stopping leader waits only a minute for its rounds. If this fails, it tries again by itself.
             with contextlib.suppress(PadsumError):
                 await hand_over_leadership(client, None)
             statuses = await _wait_until(client, find_unhealthy, REJOIN_TIMEOUT_S)
         remaining_ids.remove(replica_id)
-        incarnation = statuses[replica_id].own_replica.incarnation
-        statuses = await _restart_coordinator(client, replica_id, incarnation, remaining_ids)
-        report_progress(f"coordinator-{replica_id} has restarted and caught up")
+        if replica_id in statuses:
+            incarnation = statuses[replica_id].own_replica.incarnation
+            statuses = await _restart_coordinator(client, replica_id, incarnation, remaining_ids)
+            report_progress(f"coordinator-{replica_id} has restarted and caught up")
 
 
 def _get_restart_order(status: ReplicationStatus) -> tuple[bool, bool, int]:
