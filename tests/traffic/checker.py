@@ -1,6 +1,6 @@
 """Applies every check to a Recording."""
 
-from tests.traffic import hospital_checks, key_checks, round_checks, storage_checks
+from tests.traffic import hospital_checks, key_checks, privacy_checks, round_checks, storage_checks
 from tests.traffic.transcript import Transcript
 from tests.traffic.verdict import Verdict
 
@@ -13,7 +13,12 @@ CHECKS = (
     hospital_checks.check_cohorts,
     hospital_checks.check_removals,
     hospital_checks.check_pauses,
+    hospital_checks.check_refusals,
     hospital_checks.check_versions,
+    privacy_checks.check_noise,
+    privacy_checks.check_statistics,
+    privacy_checks.check_ledgers,
+    storage_checks.check_replica_counts,
     storage_checks.check_majority_syncs,
     storage_checks.check_logs,
     storage_checks.check_aggregates,

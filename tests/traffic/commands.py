@@ -15,6 +15,8 @@ from tests.traffic.recording import BACKUP_DIRECTORY_NAME, OPERATION_FILE_NAME, 
 
 POLL_INTERVAL_S = 0.5
 LIVENESS_TIMEOUT_S = 180.0
+MEAN_COMMAND_GAP_S = 3.0
+MEAN_DISRUPTION_GAP_S = 12.0
 
 
 def is_running(job):
@@ -51,6 +53,16 @@ class Operator:
         )
         return result
 
+    async def repeat_command(self, name, *arguments):
+        async def has_succeeded():
+            return not (await self.run_command(name, *arguments)).returncode
+
+        await self.wait_until(has_succeeded, f"{name} succeeds")
+
+    async def change_roster(self, name, *arguments, **fields):
+        if (await self.run_command(name, *arguments, **fields)).returncode:
+            await self.repeat_command("member publish")
+
     async def list_jobs(self):
         """Return no job while no coordinator leads."""
         with contextlib.suppress(PadsumError):
@@ -71,6 +83,12 @@ class Operator:
             except PadsumError as error:
                 result = {"error": str(error)}
             self.record_operation(name, read_at, job_id=job.job_id or "", **result, **fields)
+
+    async def read_current_models(self):
+        await self.read_models(self.client, "read model", is_current=True)
+
+    async def back_up_and_prune(self):
+        await self.back_up("--retention-days", 0)
 
     async def back_up(self, *arguments, is_required=False):
         """Return whether the backup has succeeded. It must then give every job's model."""

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from padsum.protocol.log import RosterChanged, RoundSaved
 from padsum.protocol.messages import BlobPart, JobAccepted, JobOffer, ModelSnapshot, Publish
-from padsum.protocol.round_messages import Open, Upload
+from padsum.protocol.round_messages import Upload
 
 # From the leader to the first of a round's members.
 MAX_OPEN_DELAY_S = 1.0
@@ -51,7 +51,6 @@ def check_removals(transcript, verdict):
 def check_pauses(transcript, verdict):
     """A paused site sends no update. A paused or stopped job saves no round that it has opened since."""
     operations = transcript.recording.operations
-    open_times = {message.body.plan.round_id: message.time for message in reversed(transcript.list_messages(Open))}
     for index, pause in enumerate(operations):
         if pause.error or pause.name not in ("site pause", "job pause", "job stop"):
             continue
@@ -63,11 +62,34 @@ def check_pauses(transcript, verdict):
             times = [item.time for item in transcript.list_messages(Upload) if item.hospital_id == pause.number]
         else:
             bodies = (entry.body for entry in transcript.list_entries(RoundSaved) if entry.body.job_id == pause.job_id)
-            times = [open_times.get(body.round_id, 0.0) for body in bodies]
+            times = [transcript.open_times.get(body.round_id, 0.0) for body in bodies]
         # A plan from before the pause may arrive late, but one from after the resumption cannot arrive early.
         delay_s = 0.0 if pause.name == "site pause" else MAX_OPEN_DELAY_S
         count = sum(pause.ended_at + delay_s < time < ended_at for time in times)
         verdict.expect("pause", not count, f"{count} uploads or rounds follow {pause}")
+
+
+def check_refusals(transcript, verdict):
+    """Until it approves, a site sends no update to a job that it has refused, and stores none of its later models."""
+    recording = transcript.recording
+    saved_bodies = {entry.body.model_digest: entry.body for entry in transcript.list_entries(RoundSaved)}
+    for index, refusal in enumerate(recording.operations):
+        if refusal.error or refusal.name != "site refuse":
+            continue
+        site_job = refusal.number, refusal.job_id
+        ends = (item for item in recording.operations[index:] if item.name == "site approve")
+        ended_at = min((item.started_at for item in ends if (item.number, item.job_id) == site_job), default=math.inf)
+        count = sum(
+            refusal.ended_at < item.time < ended_at
+            for item in transcript.list_messages(Upload)
+            if (plan := transcript.plans.get(item.body.round_id)) and (item.hospital_id, plan.job_id) == site_job
+        )
+        count += sum(
+            refusal.ended_at + MAX_OPEN_DELAY_S < transcript.open_times.get(body.round_id, 0.0) < item.time < ended_at
+            for item in recording.stored_models
+            if (body := saved_bodies.get(item.digest)) and (item.hospital_id, body.job_id) == site_job
+        )
+        verdict.expect("refusal", not count, f"{count} uploads or stored models follow {refusal}")
 
 
 def check_versions(transcript, verdict):

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.protocol.aggregate import decode_aggregate, encode_aggregate
-from padsum.protocol.log import encode_body
+from padsum.protocol.log import ReplicasChanged, RoundClosed, encode_body
 from padsum.protocol.messages import Publish
 from padsum.protocol.round_messages import Close, Confirm, Open, Response, Upload
 from tests.traffic.recording import Operation
@@ -166,6 +166,17 @@ def announce_before_majority_sync(recording, transcript):
     recording.sync_times = recording.sync_times | {entry.body.aggregate_digest: times}
 
 
+@plants("P3 replica counts")
+@plants("P3 synced before saved")
+def save_without_majority_of_five(recording, transcript):
+    entry = get_saved_entry(transcript)
+    joint_entry = replace(transcript.final_log[0], encoded_body=encode_body(ReplicasChanged((3, 5))))
+    change_disks(recording, lambda disk: disk._replace(entries=[joint_entry, *disk.entries[1:]]))
+    recording.sync_times = recording.sync_times | {
+        entry.body.aggregate_digest: {"coordinator-0": 0, "coordinator-1": 0}
+    }
+
+
 @plants("P3 equal logs")
 def fork_a_log(recording, transcript):
     name, disk = next(iter(recording.disks.items()))
@@ -276,6 +287,45 @@ def ignore_stop(recording, transcript):
 def ignore_site_pause(recording, transcript):
     operation = Operation("site pause", 0.0, 0.0, number=get_message(transcript, Upload).hospital_id)
     recording.operations = [*recording.operations, operation]
+
+
+@plants("refusal")
+def ignore_refusal(recording, transcript):
+    hospital_id, job_id = get_message(transcript, Upload).hospital_id, get_saved_entry(transcript).body.job_id
+    recording.operations = [
+        *recording.operations,
+        Operation("site refuse", 0.0, 0.0, job_id=job_id, number=hospital_id),
+    ]
+
+
+@plants("noise")
+def halve_noise(recording, transcript):
+    recording.updates = recording.updates | {(0, 0): np.resize(np.array([-1, 0, 1], np.int8), 1000)}
+
+
+@plants("fresh noise")
+def repeat_noise(recording, transcript):
+    recording.updates = recording.updates | {(0, 0): next(iter(recording.updates.values()))}
+
+
+@plants("one feature statistic")
+def release_two_statistics(recording, transcript):
+    def change_plan(entry):
+        is_closed = isinstance(entry.body, RoundClosed)
+        return change_entry(entry, plan=replace(entry.body.plan, site_count=12)) if is_closed else entry
+
+    change_disks(recording, lambda disk: disk._replace(entries=list(map(change_plan, disk.entries))))
+
+
+@plants("ledger covers costs")
+def forget_costs_in_one_copy(recording, transcript):
+    recording.ledgers = [ledger._replace(copies=[{}, ledger.copies[1]]) for ledger in recording.ledgers]
+
+
+@plants("ledger covers costs")
+@plants("job budget")
+def send_updates_at_higher_weight(recording, transcript):
+    recording.costs = {digest: (time, cost + 2) for digest, (time, cost) in recording.costs.items()}
 
 
 @plants("model read")

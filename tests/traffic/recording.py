@@ -1,9 +1,10 @@
 """All evidence of a run. No node's audit log is part of it. Times are on this machine's monotonic clock."""
 
 import hashlib
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import msgspec
 
@@ -13,10 +14,11 @@ from padsum.bench.layout import RunLayout
 from padsum.bench.records import read_records
 from padsum.bench.scenario import Scenario
 from padsum.datapath.blobs import BlobReceiver
+from padsum.protocol.costs import Split
 from padsum.protocol.log import Entry
 from padsum.replication.segments import split_frames
 from tests.traffic.decoding import Key, KeyDecoder, Message, SessionDecoder
-from tests.traffic.tap import TAP_DIRECTORY_NAME, Kind, read_tap
+from tests.traffic.tap import COST, TAP_DIRECTORY_NAME, Kind, read_ledger_files, read_tap
 
 OPERATION_FILE_NAME = "operations.jsonl"
 BACKUP_DIRECTORY_NAME = "backup"
@@ -36,6 +38,8 @@ class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
     # The SHA-256 of a model that was read, and whether it must be the job's latest one.
     digest: bytes = b""
     is_current: bool = False
+    # By name, the cohort of a job that the scenario lacks.
+    cohorts: dict[str, list[int]] = {}
 
 
 class Disk(NamedTuple):
@@ -50,6 +54,14 @@ class StoredModel(NamedTuple):
     time: float
     hospital_id: int
     digest: bytes
+
+
+class Ledger(NamedTuple):
+    """What a site's files count as spent: for each of the two copies, by job ID and split."""
+
+    time: float
+    hospital_id: int
+    copies: list[dict[tuple[str, str], float]]
 
 
 @dataclass
@@ -67,6 +79,10 @@ class Recording:
     sync_times: dict[bytes, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
     # By (round ID, hospital ID): what the benchmark's observer has recorded. Each must match its upload.
     updates: dict = field(default_factory=dict)
+    # By an update's SHA-256: the time of its noise, and its privacy cost.
+    costs: dict[bytes, tuple[float, float]] = field(default_factory=dict)
+    # Each one that has preceded an update, and those at the end of the run.
+    ledgers: list[Ledger] = field(default_factory=list)
 
 
 class _Record(msgspec.Struct):
@@ -88,6 +104,20 @@ def read_disk(directory):
     )
 
 
+def decode_ledger(time, hospital_id, files):
+    """A journal's lines merge by maximum. An uncertain job counts at its whole budget."""
+    copies = []
+    for journal, snapshot in zip(files[::2], files[1::2], strict=True):
+        copies.append(costs := {})
+        for line in filter(None, (snapshot, *journal.split(b"\n")[:-1])):
+            for job_id, account in msgspec.json.decode(line)["jobs"].items():
+                floor = account.get("budget", 0.0) * (account.get("state") == "uncertain")
+                for split in get_args(Split):
+                    amounts = (account.get(name, {}).get(split, 0.0) for name in ("costs", "logged_costs"))
+                    costs[job_id, split] = max(costs.get((job_id, split), floor), floor, *amounts)
+    return Ledger(time, hospital_id, copies)
+
+
 def read_recording(directory):
     layout = RunLayout(directory)
     recording = Recording(
@@ -105,7 +135,9 @@ def read_recording(directory):
             _read_hospital_process(tap_path, hospital_id, recording)
         for round_id, location in index_updates(layout.history_directory / path.name, Findings()):
             recording.updates[round_id, hospital_id] = read_update(location)
-    for items in (recording.messages, recording.keys, recording.stored_models):
+        files = read_ledger_files(layout.cluster_directory / path.name)
+        recording.ledgers.append(decode_ledger(math.inf, hospital_id, files))
+    for items in (recording.messages, recording.keys, recording.stored_models, recording.ledgers):
         items.sort(key=lambda item: item.time)
     return recording
 
@@ -127,6 +159,11 @@ def _read_hospital_process(path, hospital_id, recording):
     for time, kind, connection_number, data in read_tap(path):
         if kind == Kind.MODEL_STORED:
             recording.stored_models.append(StoredModel(time, hospital_id, data))
+        elif kind == Kind.LEDGER_CHANGED:
+            recording.ledgers.append(decode_ledger(time, hospital_id, msgspec.msgpack.decode(data)))
+        elif kind == Kind.UPDATE_NOISED:
+            cost, digest = COST.unpack(data)
+            recording.costs[digest] = time, cost
         elif kind == Kind.CONNECTED:
             is_session = data in (b"coordinator", b"aggregator")
             decoder = SessionDecoder(hospital_id, sent_parts) if is_session else KeyDecoder(hospital_id, lifetime_s)

@@ -1,17 +1,31 @@
 """Checks the coordinators' disks, the backup and the operator's reads against what the hospitals were told."""
 
+import itertools
+
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.aggregate import decode_aggregate
 from padsum.protocol.log import AggregatesPruned, JobChanged, JobScheduled, LogRecovered, RoundSaved
 
 
+def check_replica_counts(transcript, verdict):
+    """Consecutive numbers of replicas have one in common, and the last is that of the running coordinators."""
+    recording = transcript.recording
+    counts = [
+        (recording.scenario.federation.coordinators,),
+        *(item.body.replica_counts for item in transcript.resizings),
+    ]
+    is_joint = all(set(first) & set(second) for first, second in itertools.pairwise(counts))
+    verdict.expect("P3 replica counts", is_joint and counts[-1] == (len(recording.disks),), f"the log has {counts}")
+
+
 def check_majority_syncs(transcript, verdict):
     for shown_at, entry in transcript.list_shown_entries(RoundSaved):
-        times = transcript.recording.sync_times.get(entry.body.aggregate_digest, {}).values()
-        count = sum(time <= shown_at for time in times)
-        message = f"round_id={entry.body.round_id} was announced with its aggregate synced at {count} coordinators"
-        verdict.expect("P3 synced before saved", count >= transcript.majority, message)
+        times = transcript.recording.sync_times.get(entry.body.aggregate_digest, {})
+        names, counts = {name for name, time in times.items() if time <= shown_at}, transcript.get_replica_counts(entry)
+        has_majorities = all(2 * sum(f"coordinator-{key}" in names for key in range(count)) > count for count in counts)
+        message = f"round_id={entry.body.round_id} of replica_counts={counts} was announced after syncs at {names}"
+        verdict.expect("P3 synced before saved", has_majorities, message)
 
 
 def may_be_lost(transcript, shown_at, entry):

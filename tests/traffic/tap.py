@@ -1,10 +1,12 @@
 """A benchmark node with a tap below padsum: `python -m tests.traffic.tap NOTICE_SOCKET BUNDLE`.
 
-At a hospital it records the plaintext of every TLS connection, and each model that replaces a file. At a coordinator it
-records which blobs an fsync has made durable. A record reaches the kernel before its data reaches a socket, so it
-survives SIGKILL. The records hold key bytes.
+At a hospital it records the plaintext of every TLS connection, each model that replaces a file, and the privacy cost
+of each update with the ledger's files at that time. At a coordinator it records which blobs an fsync has made
+durable. A record reaches the kernel before its data reaches a socket, so it survives SIGKILL. The records hold
+key bytes.
 """
 
+import contextlib
 import errno
 import hashlib
 import itertools
@@ -16,12 +18,20 @@ import time
 from enum import IntEnum
 from pathlib import Path
 
+import msgspec
+import numpy as np
+
 from padsum import storage
 from padsum.clock import get_monotonic_time
 from padsum.transport.tls import get_peer_identity
 
 TAP_DIRECTORY_NAME = "taps"
 READ_ERROR_SUFFIX = ".read-errors"
+# In a bundle: the journal and the snapshot of each copy, in the order in which they must be read.
+LEDGER_PATHS = tuple(
+    f"{name}.json{suffix}" for name in ("data/privacy-ledger", "privacy-ledger-copy") for suffix in (".journal", "")
+)
+COST = struct.Struct("<d32s")  # an update's privacy cost and its SHA-256
 HEADER = struct.Struct("<dBII")  # time, kind, connection number, size of the data
 
 
@@ -32,6 +42,8 @@ class Kind(IntEnum):
     MODEL_STORED = 3  # The SHA-256 of the model.
     CONTENT_SYNCED = 4  # The SHA-256 of a file.
     NAMES_SYNCED = 5  # The digests that name the files of a directory.
+    LEDGER_CHANGED = 6  # The contents of LEDGER_PATHS, in MessagePack.
+    UPDATE_NOISED = 7  # A COST.
 
 
 class Tap:
@@ -83,6 +95,33 @@ def tap_model_files(tap):
             tap.record(Kind.MODEL_STORED, hashlib.sha256(_read_past_faults(arguments[0])[32:]).digest())
 
     sys.addaudithook(handle_event)
+
+
+def tap_privacy_costs(tap, bundle_directory):
+    """The cost is a lower bound: one patient, or one hospital's whole update, moves the values by at most 1."""
+    from padsum.learning.quantizer import Quantizer
+
+    quantize, recorded_files = Quantizer.quantize, []
+
+    def quantize_tapped(quantizer, values, source, weight=1.0, offset=None):
+        if (files := read_ledger_files(bundle_directory)) != recorded_files:
+            recorded_files[:] = files
+            tap.record(Kind.LEDGER_CHANGED, msgspec.msgpack.encode(files))
+        shift = weight * min(float(np.linalg.norm(values.astype(np.float64))), 1.0)
+        update = quantize(quantizer, values, source, weight, offset)
+        cost = (shift / quantizer.noise_deviation) ** 2
+        tap.record(Kind.UPDATE_NOISED, COST.pack(cost, hashlib.sha256(update).digest()))
+        return update
+
+    Quantizer.quantize = quantize_tapped
+
+
+def read_ledger_files(bundle_directory):
+    files = [b""] * len(LEDGER_PATHS)
+    for index, path in enumerate(LEDGER_PATHS):
+        with contextlib.suppress(FileNotFoundError):
+            files[index] = _read_past_faults(bundle_directory / path)
+    return files
 
 
 def tap_blob_syncs(tap):
@@ -137,6 +176,7 @@ def main():
     if bundle_directory.name.startswith("hospital"):
         tap_connections(tap)
         tap_model_files(tap)
+        tap_privacy_costs(tap, bundle_directory)
     elif bundle_directory.name.startswith("coordinator"):
         tap_blob_syncs(tap)
     inject_read_errors(bundle_directory / "data", tap_directory.with_suffix(READ_ERROR_SUFFIX))

@@ -5,7 +5,7 @@ import copy
 
 import pytest
 
-from tests.traffic.checker import check_recording
+from tests.traffic.checker import CHECKS, check_recording
 from tests.traffic.cluster import run_cluster
 from tests.traffic.planted_errors import PLANTED_ERRORS
 from tests.traffic.recording import read_recording
@@ -30,8 +30,8 @@ SETTINGS = {
 async def run_script(harness, client):
     script = Script(harness, client, SEED)
     await script.wait_for_jobs()
-    await asyncio.gather(script.update_job(), script.wipe_disk())
-    await script.pause_job()
+    await asyncio.gather(script.jobs.update_job(), script.disks.wipe_disk(), script.sites.refuse_job(duration_s=1))
+    await script.jobs.pause_job()
     await script.finish_run()
 
 
@@ -42,14 +42,21 @@ def transcript(tmp_path_factory):
     return Transcript(read_recording(directory))
 
 
-def test_recorded_run_passes_every_check(transcript):
-    verdict = check_recording(transcript.recording)
-    assert not verdict.violations, verdict.format_text()
-    assert set(verdict.counts) == {check_name for check_name, *_ in PLANTED_ERRORS}
+@pytest.fixture(scope="module")
+def verdicts(transcript):
+    return {check: check_recording(transcript.recording, [check]) for check in CHECKS}
+
+
+def test_recorded_run_passes_every_check(verdicts):
+    for verdict in verdicts.values():
+        assert not verdict.violations, verdict.format_text()
+    check_names = {check_name for verdict in verdicts.values() for check_name in verdict.counts}
+    assert check_names == {check_name for check_name, *_ in PLANTED_ERRORS}
 
 
 @pytest.mark.parametrize(("check_name", "plant_error"), PLANTED_ERRORS)
-def test_planted_error_is_reported(transcript, check_name, plant_error):
+def test_planted_error_is_reported(transcript, verdicts, check_name, plant_error):
     recording = copy.copy(transcript.recording)
     plant_error(recording, transcript)
-    assert check_name in check_recording(recording).violations
+    checks = [check for check, verdict in verdicts.items() if check_name in verdict.counts]
+    assert check_name in check_recording(recording, checks).violations

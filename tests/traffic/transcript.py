@@ -10,7 +10,7 @@ from padsum.keys.link import MAC_KEY_BYTES
 from padsum.keys.wire import KEY_ID_SIZE
 from padsum.learning.signed_job import JobDescription
 from padsum.protocol.key_messages import KeyReport
-from padsum.protocol.log import Entry, JobChanged, LogRecovered, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, LogRecovered, ReplicasChanged, RoundSaved
 from padsum.protocol.messages import BlobPart, JobAccepted, JobOffer
 from padsum.protocol.round_messages import Open
 from tests.traffic.decoding import decode_key_offers, decode_pad_reference
@@ -19,10 +19,12 @@ from tests.traffic.decoding import decode_key_offers, decode_pad_reference
 class Transcript:
     def __init__(self, recording):
         self.recording = recording
+        # Of the coordinators at the end of the run.
         self.majority = len(recording.disks) // 2 + 1
         self.final_log = max((disk.entries for disk in recording.disks.values()), key=len)
         self.drawn_keys = {key.key_id: key for key in recording.keys if key.is_drawn}
-        self.plans = {}
+        # By round ID: the first plan that any hospital has received, and its time.
+        self.plans, self.open_times = {}, {}
         # By entry hash: (time, entry) for the first arrival of each log entry at any hospital.
         self.shown_entries = {}
         self._messages = defaultdict(list)
@@ -31,6 +33,7 @@ class Transcript:
             self._messages[type(body), None].append(message)
             if isinstance(body, Open):
                 self.plans.setdefault(body.plan.round_id, body.plan)
+                self.open_times.setdefault(body.plan.round_id, message.time)
             if round_id := body.plan.round_id if isinstance(body, Open) else getattr(body, "round_id", None):
                 self._messages[type(body), round_id].append(message)
             for value in () if message.is_sent else msgspec.structs.astuple(body):
@@ -43,6 +46,12 @@ class Transcript:
             item for report in self.list_messages(KeyReport) for item in decode_key_offers(report.body)
         )
         self.blobs = self._collect_blobs()
+        statements = (
+            msgspec.msgpack.decode(description, type=JobDescription).signed_job.decode_statement()
+            for description in {message.body.description for message in self.list_messages(JobOffer)}
+        )
+        self.jobs = {statement.job_id: statement.job for statement in statements}
+        self.resizings = [entry for entry in self.final_log if isinstance(entry.body, ReplicasChanged)]
         self.cohorts = self._find_cohorts()
         self.versions = self._find_versions()
 
@@ -73,6 +82,11 @@ class Transcript:
         """Return (time, entry) for each one of which a hospital was told."""
         return [item for item in self.shown_entries.values() if isinstance(item[1].body, body_type)]
 
+    def get_replica_counts(self, entry):
+        """Return each N for which `entry` needs a majority of the first N coordinators. It may have left the log."""
+        earlier = [item for item in self.resizings if item.index < entry.index and item.term <= entry.term]
+        return earlier[-1].body.replica_counts if earlier else (self.recording.scenario.federation.coordinators,)
+
     def _collect_blobs(self):
         parts = defaultdict(dict)
         for message in self.list_messages(BlobPart):
@@ -84,13 +98,13 @@ class Transcript:
         return blobs
 
     def _find_cohorts(self):
-        """Return each job's cohort as the scenario states it. Only the job's name comes from the nodes."""
+        """Return each job's cohort as the scenario or the operator states it. Only its name comes from the nodes."""
         names = {entry.body.job_id: entry.body.summary for entry in self.list_entries(JobChanged) if entry.body.summary}
         names = {job_id: summary.name for job_id, summary in names.items()}
-        for description in {message.body.description for message in self.list_messages(JobOffer)}:
-            statement = msgspec.msgpack.decode(description, type=JobDescription).signed_job.decode_statement()
-            names[statement.job_id] = statement.job.name
+        names |= {job_id: job.name for job_id, job in self.jobs.items()}
         cohorts = {job.name: frozenset(job.hospital_ids) for job in list_jobs(self.recording.scenario)}
+        for operation in self.recording.operations:
+            cohorts |= {name: frozenset(hospital_ids) for name, hospital_ids in operation.cohorts.items()}
         return {job_id: cohorts[name] for job_id, name in names.items()}
 
     def _find_versions(self):

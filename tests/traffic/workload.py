@@ -44,6 +44,13 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         return sorted(generator.sample(range(hospital_count), hospital_count - outsider_count))
 
     outsider_count, trunk_size = (hospital_count - threshold - 10) // 2, hospital_count // 4
+    trunk = {
+        "side_a": list(range(trunk_size)),
+        "side_b": list(range(trunk_size, hospital_count)),
+        "bytes_per_s": 2500 * trunk_size * (hospital_count - trunk_size),
+    }
+    # Only links with their own capacity can be divided among further key servers.
+    shared_capacity = {"site_bytes_per_s": 3000 * hospital_count, "trunk": [trunk]} if seed % 5 else {}
     table = {
         "name": "traffic",
         "seed": seed,
@@ -62,14 +69,7 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
             "lifetime_s": 90 if has_devices else 30,
             "initial_age_s": 20,
             "standard_only": has_devices,
-            "site_bytes_per_s": 3000 * hospital_count,
-            "trunk": [
-                {
-                    "side_a": list(range(trunk_size)),
-                    "side_b": list(range(trunk_size, hospital_count)),
-                    "bytes_per_s": 2500 * trunk_size * (hospital_count - trunk_size),
-                }
-            ],
+            **shared_capacity,
         },
         "training": {"duration_s": 0.05, "duration_sigma": 0.5},
         "jobs": [

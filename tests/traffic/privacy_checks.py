@@ -1,0 +1,107 @@
+"""Checks the noise of the updates, and the sites' ledgers against what the unmasked sums have cost."""
+
+import bisect
+import hashlib
+import math
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from padsum.learning.privacy.accounting import compute_cost_limit
+from padsum.protocol.log import RoundClosed
+from padsum.protocol.round_messages import Response
+
+# docs/privacy.md requires at least 1.56 steps. The estimate from n values has a relative deviation of 1 / sqrt(2 n).
+MIN_NOISE_STEPS = 1.5
+NOISE_TOLERANCE_DEVIATIONS = 7
+# Of float32 values and their norms.
+COST_TOLERANCE = 1e-4
+
+
+class Release(NamedTuple):
+    """One hospital's part of a closed round."""
+
+    time: float
+    account: tuple[str, str]
+    cost: float
+    is_in_final_log: bool
+
+
+def check_noise(transcript, verdict):
+    updates = transcript.recording.updates
+    counts = Counter(hashlib.sha256(update).digest() for update in updates.values())
+    repeat_count = sum(counts.values()) - len(counts)
+    verdict.expect("fresh noise", not repeat_count, f"{repeat_count} updates repeat an earlier one")
+    for (round_id, hospital_id), update in updates.items():
+        steps, tolerance = (
+            np.sqrt(np.square(update, dtype=float).mean()),
+            NOISE_TOLERANCE_DEVIATIONS / math.sqrt(2 * len(update)),
+        )
+        message = f"round_id={round_id}, hospital_id={hospital_id}: the update's deviation is {steps:.2f} steps"
+        verdict.expect("noise", steps >= MIN_NOISE_STEPS * (1 - tolerance), message)
+
+
+def check_statistics(transcript, verdict):
+    """No hospital is in two unmasked sums of the feature statistic."""
+    counts = Counter(
+        hospital_id
+        for entry in transcript.list_entries(RoundClosed)
+        if entry.body.plan.site_count and transcript.list_messages(Response, entry.body.round_id)
+        for hospital_id in entry.body.participant_ids
+    )
+    repeated_ids = sorted(key for key, count in counts.items() if count > 1)
+    verdict.expect("one feature statistic", not repeated_ids, f"hospital_ids={repeated_ids} are in two of them")
+
+
+def list_releases(transcript, verdict):
+    """Return them by hospital ID, in the order of their times."""
+    recording, releases = transcript.recording, defaultdict(list)
+    final_hashes = {entry.entry_hash for entry in transcript.final_log}
+    for entry in {entry.body.round_id: entry for entry in transcript.list_entries(RoundClosed)}.values():
+        body = entry.body
+        for hospital_id in body.participant_ids:
+            update = recording.updates.get((body.round_id, hospital_id), b"")
+            time, cost = recording.costs.get(hashlib.sha256(update).digest(), (None, None))
+            message = f"round_id={body.round_id} lists hospital_id={hospital_id}, whose update has not passed the noise"
+            if verdict.expect("noise", cost is not None, message) and cost:
+                account = body.job_id, body.cost.split
+                releases[hospital_id].append(Release(time, account, cost, entry.entry_hash in final_hashes))
+    return {hospital_id: sorted(items) for hospital_id, items in releases.items()}
+
+
+def check_ledgers(transcript, verdict):
+    """Before each listed update and at the end, both copies of a ledger cover all listed updates of all jobs so far.
+
+    A site that has lost every copy need not count the rounds that a recovery has taken from the log.
+    """
+    recording = transcript.recording
+    for hospital_id, releases in list_releases(transcript, verdict).items():
+        ledgers = [item for item in recording.ledgers if item.hospital_id == hospital_id]
+        losses = (item for item in recording.operations if (item.name, item.number) == ("lose ledger", hospital_id))
+        loss_times = [item.ended_at for item in losses]
+        last_loss_time = max(loss_times, default=-math.inf)
+        required_costs, spent_costs = Counter(), Counter()
+        for time, account, cost, is_in_final_log in (*releases, Release(math.inf, ("", ""), 0.0, True)):
+            spent_costs[account] += cost
+            required_costs[account] += cost * (is_in_final_log or time > last_loss_time)
+            ledger = ledgers[bisect.bisect_right(ledgers, time, key=lambda item: item.time) - 1]
+            if time == math.inf:
+                # The site may have lost files since its last update.
+                if last_loss_time > releases[-1].time:
+                    break
+                ledger = ledger._replace(copies=ledger.copies[1:])
+            deficits = {
+                key: (costs.get(key, 0.0), value)
+                for costs in ledger.copies
+                for key, value in required_costs.items()
+                if costs.get(key, 0.0) < value * (1 - COST_TOLERANCE)
+            }
+            message = f"hospital_id={hospital_id} at time={time:.3f} has (counted, spent) costs of {deficits}"
+            verdict.expect("ledger covers costs", not deficits, message)
+        for (job_id, split), cost in spent_costs.items():
+            if cost:
+                privacy = transcript.jobs[job_id].privacy
+                limit = compute_cost_limit(privacy.epsilon, privacy.delta)
+                message = f"hospital_id={hospital_id}, job_id={job_id}, {split=}: {cost=:.5g} exceeds {limit=:.5g}"
+                verdict.expect("job budget", cost <= limit * (1 + COST_TOLERANCE), message)
