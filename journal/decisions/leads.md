@@ -16,7 +16,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Recovery**
 
-- The status's upper bound on an ended job's epsilon may be too low if a lost `job update` had raised epsilon.
 - `recover` may not warn of a lost feature statistic if the remaining model has one for another backbone.
 - A replica that already waits for a peer's hung disk may not ask a peer that becomes live later.
 

@@ -65,7 +65,7 @@ def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp
 
         output = recover_from_backup(cluster, tmp_path / "backup")
 
-        assert "counts the job's whole budget" in output and "Its whole budget is epsilon 8." in output
+        assert "counts the job's whole budget" in output and "Its budget in that log is epsilon 8." in output
         expected_states = ["closed"] * 11 + ["uncertain"]
         wait_until(lambda: [read_account(key).state for key in range(12)] == expected_states, "the sites close the job")
         assert [read_account(key).spent_cost for key in range(11)] == own_costs[:11]
@@ -82,3 +82,23 @@ def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp
         cluster.wait_for_inclusion(11)
         assert cluster.get_status().job.job_id != ended.job_id
         assert read_account(11).spent_cost == own_costs[11]
+
+
+def test_epsilon_bound_covers_a_lost_update_that_raised_the_budget(tmp_path):
+    with start_cluster(
+        tmp_path, {"job": {"rounds": 12, "privacy": {"epsilon": 2}}, "rounds": {"interval_s": 60}}
+    ) as cluster:
+        directory = cluster.directory
+        cluster.wait_for_status(lambda status: status.saved_round_count, "a round is saved")
+        run_padsum("backup", directory, tmp_path / "backup")
+        run_padsum("job", "update", directory, "--set=privacy.epsilon=8", "--set=interval_s=0")
+        spent_epsilon = cluster.wait_for_status(lambda status: status.is_job_finished, "the job finishes").epsilon
+        cluster.nodes["hospital-11"].kill()
+
+        recover_from_backup(cluster, tmp_path / "backup")
+
+        status = cluster.wait_for_status(
+            lambda status: status.is_epsilon_bound and all(item.remaining_epsilon for item in status.hospitals),
+            "all hospitals have reported their budgets",
+        )
+        assert status.job.job.privacy.epsilon == 2 < spent_epsilon <= status.epsilon == pytest.approx(8, rel=1e-3)

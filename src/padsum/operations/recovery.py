@@ -210,7 +210,7 @@ def _describe_outcome(outcome: JobOutcome) -> Iterator[str]:
         yield f"{name} stays queued, and starts once a slot is free."
         return
     has_budget = outcome.is_ended and privacy is not None and privacy.enabled
-    budget = f" Its whole budget is epsilon {privacy.epsilon:g}." if privacy and has_budget else ""
+    budget = f" Its budget in that log is epsilon {privacy.epsilon:g}." if privacy and has_budget else ""
     if earlier_count is not None:
         yield (
             f"{name} ends after {earlier_count} of {job.planned_round_count} rounds, because no reachable "

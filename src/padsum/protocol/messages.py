@@ -12,7 +12,7 @@ import msgspec
 from padsum.compatibility import CLUSTER_VERSION
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
-from padsum.protocol.costs import JobCosts, JobId, SiteCosts
+from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
@@ -314,12 +314,14 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
 
     `job_number` is the highest that it has seen, which a forced recovery may have taken from the log. A job that can
     select its patients has `dataset_costs` instead, for the names of the data sets with stable patient IDs.
+    `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended.
     """
 
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     delta: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 1e-5
     job_number: Offset = 0
     dataset_costs: dict[Text, Annotated[float, msgspec.Meta(ge=0)]] = {}
+    lost_budgets: dict[JobId, tuple[Offset, Amount]] = {}
 
     @property
     def highest_cost(self) -> float:

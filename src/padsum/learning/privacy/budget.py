@@ -105,6 +105,7 @@ class HospitalBudget:
         self._data_directory = data_directory
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
+        self._lost_job_ids: list[str] = []
         # Two admissions at once could give the same budget of a patient to both jobs.
         self._admission_lock = threading.Lock()
 
@@ -121,6 +122,7 @@ class HospitalBudget:
                     logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the log", job_id)
             changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
         self.ledger.restore_accounts(changes)
+        self._lost_job_ids = [job_id for job_id, logged in logged_jobs.items() if logged.state == "lost"]
         for job_id, old in old_accounts.items():
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
@@ -223,8 +225,13 @@ class HospitalBudget:
             for name, scope in self.dataset_scopes.items()
             if scope != EVERY_PATIENT
         }
+        lost_budgets = {
+            job_id: (account.accepted.revision, account.budget)
+            for job_id in self._lost_job_ids
+            if (account := self.ledger.get_account(job_id)).budget
+        }
         return BudgetReport(
-            max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number, dataset_costs
+            max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number, dataset_costs, lost_budgets
         )
 
     def find_shortage(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> str | None:
