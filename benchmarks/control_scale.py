@@ -114,9 +114,9 @@ def run_round(script):
     """Run until the next sum is saved, check it, and return its participant count."""
     saved_count = script.state.saved_round_count
     script.run_until(lambda: script.state.saved_round_count > saved_count, timeout_s=600)
-    body = script.state.job.version_entry.body
+    body = script.job_state.version_entry.body
     total = sum(script.updates[body.round_id, key].astype(np.int32) for key in body.participant_ids)
-    if hashlib.sha256(total).digest() != script.leader.job.history.model.steps[0]:
+    if hashlib.sha256(total).digest() != script.job_coordinator.history.model.steps[0]:
         raise SystemExit(f"the sum of round_id={body.round_id} is wrong")
     script.updates.clear()
     script.events.clear()

@@ -76,7 +76,7 @@ def main():
     while size_bytes := poll_leader(leader):
         sent_bytes += size_bytes
     print(f"failover: {time.process_time() - started_at:.3f} s, {sent_bytes / 1e6:.2f} MB")
-    job_id, started_at = state.job_id, time.process_time()
+    job_id, started_at = state.latest_job_id, time.process_time()
     for index in range(INPUT_COUNT):
         status = messages.Status(job_id, 0, job_id, is_ready=bool(index % 2))
         leader.handle_message(state.jobs[job_id].cohort_ids[0], status, 0.0)

@@ -51,9 +51,10 @@ def create_leader(config, hospital_count, hub_count):
         report = StockReport((), 1, *(values.astype("<f4").tobytes() for values in (100 * rates, rates)))
         for message in (status, Status(model.job_id, 0, model.task.task_id, True), report):
             leader.handle_message(hospital_id, message, now)
+    job = leader.jobs[model.job_id]
     time_operation(
         "plan a round, for comparison",
-        lambda: leader.job.planner.plan_round(1, model, leader.job.get_live_ids(now), 25.0, now),
+        lambda: job.planner.plan_round(1, model, job.get_live_ids(now), 25.0, now),
     )
     return leader
 

@@ -176,8 +176,8 @@ def test_late_hello_of_an_earlier_session_does_not_replace_the_current_one(relay
 def test_leader_survives_an_aggregator_that_sends_random_notices(seed):
     script, fuzzer, decoded_count = Script(), Fuzzer(seed), 0
     script.delay_messages(Upload)
-    script.run_until(lambda: script.leader.job.round and len(script.updates) == HOSPITAL_COUNT)
-    relay, round_id = Relay(script.leader), script.leader.job.round.plan.round_id
+    script.run_until(lambda: script.job_coordinator.round and len(script.updates) == HOSPITAL_COUNT)
+    relay, round_id = Relay(script.leader), script.job_coordinator.round.plan.round_id
     uploads = [item for _, item in script._in_transit if isinstance(item, Upload)]
     for hospital_id in range(HOSPITAL_COUNT):
         relay.start_session(hospital_id, round_ids=(round_id,))
@@ -213,7 +213,7 @@ def test_new_leader_admits_the_responses_to_an_inherited_round():
     script.run_until(lambda: script.state.closed_entries)
     idle_limit_bytes = Relay(Script().leader).aggregator.get_frame_limit()
     script.replace_leader()
-    expected_bytes = idle_limit_bytes + get_max_message_bytes(script.leader.job.round.scheme)
+    expected_bytes = idle_limit_bytes + get_max_message_bytes(script.job_coordinator.round.scheme)
     assert Relay(script.leader).aggregator.get_frame_limit() == expected_bytes
 
 

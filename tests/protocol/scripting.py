@@ -20,6 +20,7 @@ from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.stock import LinkStock
 from tests.simulation import learning
+from tests.support.latest_job import get_job_coordinator, get_job_state
 
 HOSPITAL_COUNT = 16
 POLICY = Policy(1, 10)
@@ -126,6 +127,14 @@ class Script:
         self._append_entry(log.JobChanged("running", self.model_type().digest, True, self.model_type().job_id))
         self.replace_leader()
 
+    @property
+    def job_state(self):
+        return get_job_state(self.state)
+
+    @property
+    def job_coordinator(self):
+        return get_job_coordinator(self.leader)
+
     def replace_leader(self, clock_offset_s=0.0):
         """Start the next term. Everything in transit is lost."""
         histories = {self.model_type().job_id: ModelHistory(self.model_type())}
@@ -172,7 +181,7 @@ class Script:
         deadline = self.now + timeout_s
         while not condition():
             assert self.now < deadline, (
-                f"no progress in timeout_s={timeout_s}; the leader has wait={self.leader.job.wait}"
+                f"no progress in timeout_s={timeout_s}; the leader has wait={self.job_coordinator.wait}"
             )
             self._run_tick()
 
@@ -194,8 +203,8 @@ class Script:
 
     def check_saved_sums(self):
         saved_rounds = self.get_bodies(log.RoundSaved)
-        assert [round_id for round_id, _ in self.leader.job.history.model.steps] == sorted(saved_rounds)
-        for round_id, total in self.leader.job.history.model.steps:
+        assert [round_id for round_id, _ in self.job_coordinator.history.model.steps] == sorted(saved_rounds)
+        for round_id, total in self.job_coordinator.history.model.steps:
             expected_total = sum(self.updates[round_id, key] for key in saved_rounds[round_id].participant_ids)
             assert list(total) == expected_total.tolist()
 

@@ -18,7 +18,7 @@ def test_log_names_each_data_set_once_and_before_its_first_unmasking():
     script = Script()
     for import_ids in [("a",), ("a", "b")]:
         assert reconnect_hospital(script, 0, import_ids[-1]).import_ids == import_ids[:-1]
-        script.run_until(lambda expected=import_ids: script.state.job.import_ids.get(0) == expected)
+        script.run_until(lambda expected=import_ids: script.job_state.import_ids.get(0) == expected)
         assert any(entry.body.import_ids for entry in script.state.closed_entries)
         script.replace_leader()
         count = script.state.saved_round_count + 5
@@ -50,11 +50,11 @@ def test_acceptance_charges_an_upload_that_can_still_be_listed():
 def test_costs_name_each_selection_from_its_first_upload_on():
     script = Script(max_active_rounds=1)
     reconnect_hospital(script, 0, "a.1")
-    script.run_until(lambda: script.state.job.import_ids.get(0))
+    script.run_until(lambda: script.job_state.import_ids.get(0))
     script.delay_messages(Acknowledge)
     script.hosts[0].import_id = "a.2"
     job = script.leader.jobs["0"]
     script.run_until(lambda: job.get_upload_import_id(0) == "a.2")
     reconnect_hospital(script, 0, "")
-    assert (script.hosts[0].job_costs["0"].import_ids, script.state.job.import_ids[0]) == (("a.1", "a.2"), ("a.1",))
+    assert (script.hosts[0].job_costs["0"].import_ids, script.job_state.import_ids[0]) == (("a.1", "a.2"), ("a.1",))
     assert reconnect_hospital(script, 1, "a").import_ids == ("a",)

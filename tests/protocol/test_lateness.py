@@ -39,13 +39,13 @@ def test_outage_is_not_made_up():
 def test_leader_and_its_successor_say_why_only_a_paced_job_is_late(interval_s):
     script = Script(interval_s=interval_s)
     script.run_for(10)
-    assert script.leader.job.lateness.find_lateness(script.now) is None
+    assert script.job_coordinator.lateness.find_lateness(script.now) is None
     script.is_delayed = lambda hospital_id, _: hospital_id in range(8)
     script.run_for(20)
     script.replace_leader()
     script.run_for(1)
-    lateness = script.leader.job.lateness.find_lateness(script.now)
+    lateness = script.job_coordinator.lateness.find_lateness(script.now)
     assert "waiting for hospitals: 8 are ready" in lateness.reason if interval_s else lateness is None
     script.is_delayed = lambda *_: False
     script.run_for(15)
-    assert script.leader.job.lateness.find_lateness(script.now) is None
+    assert script.job_coordinator.lateness.find_lateness(script.now) is None

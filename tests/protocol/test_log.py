@@ -13,6 +13,7 @@ from padsum.protocol.log_transitions import apply_entry
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
+from tests.support.latest_job import get_job_state
 
 SIGNER = Signer(bytes(32))
 ROSTER = Roster("test", 1, (), (Member(0, "coordinator-0", SIGNER.public_key),), 0)
@@ -56,8 +57,8 @@ def apply_bodies(*bodies):
 
 def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
     abandoned = close_round(1), abandon_round(1)
-    assert apply_bodies(*abandoned).job.version.digest == b"first model"
-    assert apply_bodies(*abandoned, close_round(2)).job.ended_round_id == 1
+    assert get_job_state(apply_bodies(*abandoned)).version.digest == b"first model"
+    assert get_job_state(apply_bodies(*abandoned, close_round(2))).ended_round_id == 1
     job = (state := apply_bodies(*abandoned, close_round(2), save_round(2))).jobs[JOB_ID]
     assert job.version == log.ModelVersion(2, state.index, b"next model")
     assert job.checkpoint.digest == b"first model"
@@ -100,10 +101,14 @@ def test_invalid_transition_is_refused(bodies, message):
 
 def test_overlapping_rounds_end_in_order_across_blocks_and_terms():
     closed = apply_bodies(abandon_round(1), log.RoundsReserved(4, 4), *map(close_round, (2, 3, 4)))
-    assert (closed.job.active_round_ids, closed.job.ended_round_id, closed.next_round_id) == ((2, 3, 4), 1, 8)
+    assert (get_job_state(closed).active_round_ids, get_job_state(closed).ended_round_id, closed.next_round_id) == (
+        (2, 3, 4),
+        1,
+        8,
+    )
     state = extend_log(closed, log.RoundsReserved(8, 3), abandon_round(2), save_round(3), term=2)
     assert [entry.body.round_id for entry in state.closed_entries] == [4]
-    assert (state.job.version.round_id, state.abandoned_round_count, state.next_round_id) == (3, 2, 11)
+    assert (get_job_state(state).version.round_id, state.abandoned_round_count, state.next_round_id) == (3, 2, 11)
     with pytest.raises(LogError, match="last_round_id=7"):
         extend_log(state, close_round(5), term=2)
     state = extend_log(closed, log.LogRecovered(100, is_forced=True))
@@ -123,13 +128,13 @@ def test_first_change_after_an_upgrade_names_the_job_and_keeps_its_implicit_rese
     for body in (replace(JOB, job_id=""), reservation, close_round(3, ""), save_round(3, job_id="")):
         state = apply_entry(state, log.Entry(state.index + 1, state.head_hash, 1, 0, 0.0, log.encode_body(body)))
     state = extend_log(state, log.JobChanged("stopped", b"next model", False, JOB_ID))
-    assert (list(state.jobs), state.job.version.round_id, state.next_round_id) == ([JOB_ID], 3, 7)
+    assert (list(state.jobs), get_job_state(state).version.round_id, state.next_round_id) == ([JOB_ID], 3, 7)
 
 
 def test_only_a_forced_recovery_abandons_the_closed_round_and_reissues_the_model():
-    job = apply_bodies(close_round(1), log.LogRecovered(100, is_forced=False), save_round(1)).job
+    job = get_job_state(apply_bodies(close_round(1), log.LogRecovered(100, is_forced=False), save_round(1)))
     assert (job.version.round_id, job.ended_round_id) == (1, 100)
-    job = apply_bodies(close_round(1), log.LogRecovered(100, is_forced=True)).job
+    job = get_job_state(apply_bodies(close_round(1), log.LogRecovered(100, is_forced=True)))
     assert (job.active_round_ids, job.version.round_id, job.version.digest) == ((), 100, b"first model")
 
 

@@ -43,7 +43,7 @@ def test_upload_that_fits_no_plan_delays_one_round_and_raises_no_key_lifetime(mo
     assert len(save_times) == 10
     assert max(time - 180 * index for index, time in enumerate(save_times) if index) < 30
     assert {body.plan.timeout_s for body in script.get_bodies(RoundClosed).values()} == {180}
-    assert [bool(script.leader.job.scheduler.get_slow_upload(key)) for key in (0, 1)] == [True, False]
+    assert [bool(script.job_coordinator.scheduler.get_slow_upload(key)) for key in (0, 1)] == [True, False]
 
 
 @pytest.mark.parametrize("is_sending", [True, False])
@@ -102,7 +102,7 @@ def close_round_slowly(unanswering_ids):
     script.run_until(lambda: script.state.saved_round_count == 5)
     script.delay_messages(Upload)
     script.run_for(3.0)
-    round_ = script.leader.job.round
+    round_ = script.job_coordinator.round
     script.delay_messages(Response, unanswering_ids)
     script.run_until(lambda: round_.closed_phase is not None and round_.closed_phase.decoder.has_quorum)
     return script, round_
@@ -113,7 +113,7 @@ def test_last_responses_are_awaited_by_the_duration_of_the_others(delay_s, is_sa
     script, round_ = close_round_slowly(range(6))
     script.run_for(delay_s)
     script.delay_messages()
-    script.run_until(lambda: script.leader.job.round is not round_)
+    script.run_until(lambda: script.job_coordinator.round is not round_)
 
     assert (round_.plan.round_id in script.get_bodies(RoundSaved)) == is_saved
 
@@ -147,16 +147,16 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     script = Script()
     slow_down_uploads(script, 3.0)
     script.run_until(lambda: script.state.saved_round_count == 20)
-    previous, memory = script.leader.job.scheduler, script.leader.export_scheduler_state(script.now)
-    expected_sums = script.leader.job.planner.widths.export_sums()
+    previous, memory = script.job_coordinator.scheduler, script.leader.export_scheduler_state(script.now)
+    expected_sums = script.job_coordinator.planner.widths.export_sums()
     script.replace_leader()
     script.leader.import_scheduler_state(memory, 0.5, script.now)
 
-    scheduler = script.leader.job.scheduler
+    scheduler = script.job_coordinator.scheduler
     assert scheduler.availability.get_upload_times()[0] == pytest.approx(3.0, abs=0.3)
     assert scheduler.failures.rounds == previous.failures.rounds
     assert (scheduler.required_pad_bytes, scheduler.period_s) == (previous.required_pad_bytes, previous.period_s)
-    assert script.leader.job.planner.widths.export_sums() == expected_sums != []
+    assert script.job_coordinator.planner.widths.export_sums() == expected_sums != []
     script.run_until(lambda: script.state.saved_round_count == 25)
     for malformed in (b"", memory[:-3], memory.replace(b"format_version\x01", b"format_version\x02")):
         with pytest.raises(PadsumError):

@@ -33,11 +33,11 @@ def test_overlap_nearly_doubles_the_rounds_in_a_fixed_number_of_message_delays()
 def test_later_round_is_saved_only_after_the_earlier_one(script):
     round_id = max(script.leader.rounds, default=script.state.last_round_id) + 1
     script.is_delayed = lambda _, item: isinstance(item, Response) and item.round_id == round_id
-    script.run_until(lambda: script.state.job.active_round_ids == (round_id, round_id + 1, round_id + 2))
+    script.run_until(lambda: script.job_state.active_round_ids == (round_id, round_id + 1, round_id + 2))
     script.run_for(1.0)
     assert list(script.leader.rounds) == [round_id, round_id + 1, round_id + 2]
     script.delay_messages()
-    script.run_until(lambda: script.state.job.version.round_id >= round_id + 2)
+    script.run_until(lambda: script.job_state.version.round_id >= round_id + 2)
     assert not script.get_bodies(RoundAbandoned)
     script.check_saved_sums()
 
@@ -45,7 +45,7 @@ def test_later_round_is_saved_only_after_the_earlier_one(script):
 def test_round_is_saved_although_its_predecessor_is_abandoned(script):
     round_id = max(script.leader.rounds, default=script.state.last_round_id) + 1
     script.is_delayed = lambda _, item: isinstance(item, Response) and item.round_id == round_id
-    script.run_until(lambda: script.state.job.version.round_id > round_id)
+    script.run_until(lambda: script.job_state.version.round_id > round_id)
     assert list(script.get_bodies(RoundAbandoned)) == [round_id]
     assert round_id + 1 in script.get_bodies(RoundSaved)
     script.check_saved_sums()
@@ -60,13 +60,13 @@ def test_new_leader_finishes_two_closed_rounds_and_skips_the_open_one(script, lo
     )
     script.run_until(lambda: round_id + 2 in script.leader.rounds)
     script.run_for(0.3)
-    assert script.state.job.active_round_ids == (round_id, round_id + 1)
+    assert script.job_state.active_round_ids == (round_id, round_id + 1)
     assert script.voided_round_ids[round_id + 2] == 0
     if loses_first_masked_sum:
         del script.masked_sums[round_id]
     script.delay_messages()
     script.replace_leader()
-    script.run_until(lambda: script.state.job.version.round_id > round_id + 1)
+    script.run_until(lambda: script.job_state.version.round_id > round_id + 1)
     saved_rounds = script.get_bodies(RoundSaved)
     assert [round_id + offset in saved_rounds for offset in range(3)] == [not loses_first_masked_sum, True, False]
     assert script.voided_round_ids[round_id + 2] == HOSPITAL_COUNT
@@ -81,7 +81,7 @@ def test_no_round_opens_before_its_id_is_reserved():
     script.run_for(3.0)
     assert not script.get_events(RoundOpenCommitted)
     script.delay_messages()
-    script.run_until(lambda: script.state.job.version.round_id == 1)
+    script.run_until(lambda: script.job_state.version.round_id == 1)
 
 
 @pytest.mark.parametrize("attribute_name", ["is_scheduling_paused", "expected_storage_problem"])

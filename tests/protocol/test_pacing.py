@@ -34,7 +34,7 @@ class SlowScript(Script):
 
 def test_slow_hospital_does_not_set_the_pace_of_a_small_federation():
     script = SlowScript(interval_s=5.0)
-    script.run_until(lambda: 0 in script.state.job.included_round_ids, timeout_s=100)
+    script.run_until(lambda: 0 in script.job_state.included_round_ids, timeout_s=100)
     saved_count = script.state.saved_round_count
     script.run_for(80)
     assert script.state.saved_round_count - saved_count >= 12
@@ -78,7 +78,7 @@ def test_hospital_whose_policy_refuses_the_next_plan_is_left_out_and_named(polic
     assert (expected_problem or "") in status.problem
     script.leader.is_scheduling_paused = False
     script.run_for(3)
-    assert (script.state.job.count_missed_rounds(0) > 2) == (expected_problem is not None)
+    assert (script.job_state.count_missed_rounds(0) > 2) == (expected_problem is not None)
     assert not script.get_events(MessageRefused)
 
 
@@ -86,7 +86,7 @@ def test_hospital_whose_policy_refuses_the_next_plan_is_left_out_and_named(polic
 def test_key_of_a_round_that_was_lost_with_its_leader_counts_as_destroyed_once(leader_count):
     script = Script(max_active_rounds=1)
     script.run_until(lambda: script.updates)
-    lost_bytes = script.leader.job.round.plan.count_key_bytes(script.leader.job.round.scheme)
+    lost_bytes = script.job_coordinator.round.plan.count_key_bytes(script.job_coordinator.round.scheme)
     for _ in range(leader_count):
         script.replace_leader()
         script.run_until(lambda: script.entries[-1].term == script.term)
@@ -105,7 +105,7 @@ def test_forced_recovery_makes_no_hospital_count_as_left_out():
     script.replace_leader()
     assert {item.missed_round_count for item in describe_roster(script.leader, script.now)} == {0}
     script.run_until(lambda: script.state.saved_round_count == 3)
-    assert [script.state.job.count_missed_rounds(key) for key in (0, 1)] == [1, 0]
+    assert [script.job_state.count_missed_rounds(key) for key in (0, 1)] == [1, 0]
 
 
 def test_new_job_does_not_wait_for_the_interval_of_its_predecessor():

@@ -141,7 +141,7 @@ def test_a_closed_round_counts_even_if_it_is_abandoned():
 
 def test_sites_refuse_a_leader_that_repeats_an_unmasked_release():
     script = ReleaseScript()
-    script.leader.job.planner.observe_weight = lambda *_: None
+    script.job_coordinator.planner.observe_weight = lambda *_: None
     script.run_until_sent(Response)
     script.run_until(lambda: len(script.get_bodies(log.RoundAbandoned)) == 3, timeout_s=200)
     assert len({event.round_id for event in script.get_events(UpdateMasked)}) == 1

@@ -24,9 +24,9 @@ def run_first_round(script, message_type, hospital_ids, delay_s, *, is_sending):
     script.run_until(lambda: script.leader.rounds)
     script.sending_ids = set(hospital_ids) if is_sending else set()
     end_time = script.now + delay_s
-    script.run_until(lambda: script.now > end_time or script.state.job.ended_round_id)
+    script.run_until(lambda: script.now > end_time or script.job_state.ended_round_id)
     script.delay_messages()
-    script.run_until(lambda: script.state.job.ended_round_id)
+    script.run_until(lambda: script.job_state.ended_round_id)
     return None if 1 in script.get_bodies(RoundAbandoned) else script.get_bodies(RoundSaved)[1].participant_ids
 
 
@@ -55,7 +55,7 @@ def test_round_survives_the_loss_of_every_connection(lost_type):
     script.run_for(2.0)
     for hospital_id in ALL_IDS:
         script.connect_hospital(hospital_id)
-    script.run_until(lambda: script.state.job.ended_round_id)
+    script.run_until(lambda: script.job_state.ended_round_id)
     assert script.get_bodies(RoundSaved)[1].participant_ids == ALL_IDS
     assert len(script.get_events(UpdateMasked)) == HOSPITAL_COUNT
     assert not script.get_events(MessageRefused)
@@ -69,7 +69,7 @@ def test_hung_hospital_is_left_out_of_plans_until_it_answers():
     script.run_until(lambda: script.state.saved_round_count >= 7 and script.leader.rounds)
     assert all(0 not in round_.plan.layout.member_ids for round_ in script.leader.rounds.values())
     script.delay_messages()
-    script.run_until(lambda: script.state.job.get_included_round_id(0) > 7)
+    script.run_until(lambda: script.job_state.get_included_round_id(0) > 7)
     assert not script.get_bodies(RoundAbandoned)
 
 
@@ -107,7 +107,7 @@ def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypa
     script = Script(max_active_rounds=1)
     script.run_until(lambda: script.state.saved_round_count >= 2)
     # A round then needs 750 s of key, and even the smallest one more than the 360 s that the longest timeout leaves.
-    rate = 2 * script.leader.job.scheduler.required_pad_bytes / 750
+    rate = 2 * script.job_coordinator.scheduler.required_pad_bytes / 750
     emptied_at = script.now
 
     def read_stock(hospital_id, peer_ids):
@@ -118,7 +118,7 @@ def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypa
     script.delay_messages(RoundSaved)
     script.run_for(20)
     for hospital_id in ALL_IDS:
-        script.leader.job.timing.record_upload(hospital_id, script.model_type.task.length, 120.0)
+        script.job_coordinator.timing.record_upload(hospital_id, script.model_type.task.length, 120.0)
     script.delay_messages()
     script.run_for(20)
     saved_count = script.state.saved_round_count
@@ -138,12 +138,12 @@ def test_one_sites_short_key_lifetime_limits_no_other_link_and_no_needed_timeout
     script.connect_hospital(5)
     script.run_until(lambda: script.state.saved_round_count == 1)
     for hospital_id in ALL_IDS:
-        script.leader.job.timing.record_upload(hospital_id, script.model_type.task.length, upload_s)
+        script.job_coordinator.timing.record_upload(hospital_id, script.model_type.task.length, upload_s)
     script.run_for(2)
     assert script.leader.sessions.stock_lifetime_s == STOCK_LIFETIME_FACTOR * expected_timeout_s
     script.read_stock = lambda _, peer_ids: LinkStock([0.0] * len(peer_ids), [1e3] * len(peer_ids))
     script.run_for(10)
-    scheduler = script.leader.job.scheduler
+    scheduler = script.job_coordinator.scheduler
     assert scheduler.expected_shortage is None
     assert {item.hospital_id for item in scheduler.get_excluded_hospitals(script.now)} <= {5}
 
@@ -159,6 +159,6 @@ def test_site_that_repeats_an_interrupted_upload_is_asked_for_no_second_one():
     script.connect_hospital(0)
     script.run_until(lambda: script.get_in_transit(0, Upload))
     assert phase.accepts_uploads
-    assert 0 not in script.leader.job.get_live_ids(script.now)
+    assert 0 not in script.job_coordinator.get_live_ids(script.now)
     script.delay_messages()
-    script.run_until(lambda: script.state.job.get_included_round_id(0) > upload.round_id)
+    script.run_until(lambda: script.job_state.get_included_round_id(0) > upload.round_id)

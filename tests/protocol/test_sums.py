@@ -83,12 +83,12 @@ def test_three_faulty_hospitals_are_named_and_cost_no_round(script):
 def test_new_leader_discards_a_wrong_response_to_an_inherited_round(script):
     script.delay_messages(Unmask)
     script.run_until(lambda: script.state.closed_entries)
-    [round_id] = script.state.job.active_round_ids
+    [round_id] = script.job_state.active_round_ids
     script.replace_leader()
     script.delay_messages()
     script.alter_item = lambda key, item: zero_payload(item) if (key, type(item)) == (0, Response) else item
     script.run_rounds(1)
-    assert script.state.job.version.round_id == round_id and script.leader.health.hospital_penalties.keys() == {0}
+    assert script.job_state.version.round_id == round_id and script.leader.health.hospital_penalties.keys() == {0}
     script.check_saved_sums()
 
 

@@ -13,6 +13,7 @@ from padsum.protocol.log_transitions import apply_entry
 from padsum.replication.segments import SegmentHeader
 from tests.released.log_states import STATES_PATH, read_entries
 from tests.released.recording import FOURTH_COMMIT
+from tests.support.latest_job import get_job_state
 
 STATES = msgspec.msgpack.decode(lzma.decompress(STATES_PATH.read_bytes()), type=dict[str, list[msgspec.Raw]])
 
@@ -20,7 +21,7 @@ STATES = msgspec.msgpack.decode(lzma.decompress(STATES_PATH.read_bytes()), type=
 def select_stored_facts(state, is_fourth_release):
     """No release stored the block of IDs, and only the fourth stored the times and the participation counts."""
     state = replace(state, round_id_floor=0, reserved_round_id=0, reserved_term=0)
-    job = replace(state.job, last_round_id=0)
+    job = replace(get_job_state(state), last_round_id=0)
     if not is_fourth_release:
         state = replace(state, first_job_index=0, forced_recovery_time=0.0)
         last_ids = {key: round_ids[-1:] for key, round_ids in job.included_round_ids.items()}

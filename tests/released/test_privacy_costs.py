@@ -24,6 +24,7 @@ from padsum.protocol.log import CostsMigrated, Entry, JobChanged, LogRecovered, 
 from padsum.protocol.log_transitions import apply_body
 from padsum.replication.errors import BlobUnavailableError, DiskReadError
 from tests.released.test_replays import REPLAYS
+from tests.support.latest_job import get_job_state
 
 SPENT_COSTS = {"train": 2.0, "validation": 1.5}
 PARTICIPATION = {split: ParticipationCosts(0.0, {0: cost}) for split, cost in SPENT_COSTS.items()}
@@ -153,7 +154,7 @@ class OldLog:
         self.state = apply_body(self.state, Entry(self.state.index + 1, b"", 1, 0, 0.0, body))
 
     async def list_jobs(self):
-        return [JobInfo(1, 0.0, status=self.state.job.status, version_digest=self.model.digest)]
+        return [JobInfo(1, 0.0, status=get_job_state(self.state).status, version_digest=self.model.digest)]
 
     async def get_model(self, job_number):
         return StoredModel(0, self.model.serialize())

@@ -36,6 +36,7 @@ from tests.released.recording import (
     get_archive_path,
 )
 from tests.support.cluster import run_padsum
+from tests.support.latest_job import get_job_state
 from tests.support.learning import advance_to
 
 
@@ -268,7 +269,7 @@ async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
     kept_paths = [*replica_directory.glob("replaced/*.log"), *replica_directory.glob("blobs/*/*")]
     async with RoundStore(replica_directory) as store, RoundStore(backup_directory) as backup:
         assert store.head_state.head_hash == backup.head_state.head_hash
-        assert store.head_state.job.version.round_id > 100_000
+        assert get_job_state(store.head_state).version.round_id > 100_000
     assert all(path.exists() for path in kept_paths)
 
     seen_ids = SeenKeyIds(release_directory / "federation/hospital-0/data/seen-key-ids", 900)

@@ -46,6 +46,7 @@ from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import append_entries, invert_bytes
 from tests.support.aggregates import build_aggregate
 from tests.support.interruptions import iterate_interruptions, read_tree
+from tests.support.latest_job import get_job_state
 from tests.support.planting import plant_wrappers
 from tests.support.read_errors import fail_reads
 from tests.support.replicas import HOSPITAL_IDS, close_round, commit_and_store, verify_log
@@ -329,7 +330,7 @@ async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(clust
     (tmp_path / "log").rename(directory / "log")
 
     async with RoundStore(directory) as store:
-        assert store.state.job.version_entry == cluster.saved_entries[-1]
+        assert get_job_state(store.state).version_entry == cluster.saved_entries[-1]
 
 
 @pytest.mark.parametrize("has_last_entry", [False, True], ids=["other log", "dead disk"])

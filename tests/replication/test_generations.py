@@ -15,6 +15,7 @@ from padsum.replication.machine import leader
 from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from padsum.replication.machine.recovery import RECOVERY_JUMP
 from padsum.replication.store import COMMIT_FILE_NAME
+from tests.support.latest_job import get_job_state
 from tests.support.recovery import build_permit
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
@@ -117,7 +118,7 @@ async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(clu
     await force_recovery(cluster)
     leader_id, leadership = await cluster.find_leader()
 
-    assert cluster.replicas[leader_id].state.job.version.round_id > lost_entry.body.round_id
+    assert get_job_state(cluster.replicas[leader_id].state).version.round_id > lost_entry.body.round_id
     assert leadership.term > lost_entry.term
     cluster.start(stopped_id)
     await cluster.assert_no_loss()
@@ -307,7 +308,7 @@ async def test_withdrawn_entry_is_not_committed_by_a_later_generation(cluster):
     cluster.start(*follower_ids)
 
     await cluster.assert_no_loss()
-    assert replica.state.job.status == "running"
+    assert get_job_state(replica.state).status == "running"
 
 
 async def test_idle_leader_reports_witness_while_operators_read(cluster):

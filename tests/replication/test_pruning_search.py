@@ -18,6 +18,7 @@ from tests.replication.test_pruning import Log, build_peers
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
 from tests.simulation.retention import LOW_FREE_BYTES, RetentionChecker, find_blob_name
 from tests.simulation.test_retention import BUGS
+from tests.support.latest_job import get_job_state
 from tests.support.planting import plant_wrappers
 
 STEP_COUNT = 4
@@ -57,7 +58,7 @@ async def follow_with_full_disk(leader, follower):
 
 
 async def damage_checkpoint(leader, follower):
-    follower.disk.files[find_blob_name(follower.disk, follower.state.job.checkpoint.digest)] = b"damaged"
+    follower.disk.files[find_blob_name(follower.disk, get_job_state(follower.state).checkpoint.digest)] = b"damaged"
 
 
 STEPS = {

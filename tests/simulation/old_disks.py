@@ -15,6 +15,7 @@ from tests.simulation.faults import commit_model
 from tests.simulation.learning import TinyModel
 from tests.simulation.retention import list_work
 from tests.simulation.test_sequences import run_until_healthy
+from tests.support.latest_job import get_job_coordinator, get_job_state
 
 EPISODE_COUNT = 3
 SETTLING_TIMEOUT_S = 90.0
@@ -158,7 +159,7 @@ class OldDisks:
                 self.recover_log()
         simulation.checker.require(self._has_resumed(round_id), "progress", "the rounds have not resumed")
         [leader] = [machine.term.leader for machine in coordinators if machine.term]
-        is_kept = round_id in dict(leader.job.history.model.steps)
+        is_kept = round_id in dict(get_job_coordinator(leader).history.model.steps)
         simulation.checker.require(is_kept or not is_required, "R1", f"the final model lacks round_id={round_id}")
 
     def _has_fork_at_unseen_round(self):
@@ -176,4 +177,4 @@ class OldDisks:
 
 
 def _get_saved_round_id(machine):
-    return machine.coordinator.replica.state.job.saved_round_id
+    return get_job_state(machine.coordinator.replica.state).saved_round_id

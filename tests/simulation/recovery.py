@@ -13,6 +13,7 @@ from tests.simulation.faults import WEIGHTS
 from tests.simulation.federation import CHECK_INTERVAL_S, Simulation
 from tests.simulation.keys import SHARD_COUNT
 from tests.simulation.long_updates import LongContributor, LongModel
+from tests.support.latest_job import get_job_coordinator
 
 # After the last fault, a new round is saved within RESUME_TIMEOUT_S plus RESUME_PERIOD_COUNT earlier periods.
 RESUME_TIMEOUT_S = 15.0
@@ -138,9 +139,9 @@ class RecoverySimulation(Simulation):
     def _require(self, condition, text):
         if not condition:
             waits = [
-                item.term.leader.job.wait.reason
+                get_job_coordinator(item.term.leader).wait.reason
                 for item in self.coordinators
-                if item.term and item.term.leader.job.wait
+                if item.term and get_job_coordinator(item.term.leader).wait
             ]
             details = f"{self.description}, period_s={self._period_s:.1f}, leader waits={waits}"
             self.timeline.report_violation("recovery", f"{text}: {details}")

@@ -18,6 +18,7 @@ from tests.simulation.old_disks import OldDisks
 from tests.simulation.retention import has_intact_blob, list_work
 from tests.simulation.test_outcomes import change_job
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.latest_job import get_job_state
 from tests.support.recovery import build_permit
 
 SEED_COUNT = 24
@@ -53,8 +54,8 @@ def damage_unconfirmed_aggregate(simulation):
     store = leader.coordinator.replica._store
     run_until_sent(simulation, "Unmask")
     simulation.network.add_partition([leader], followers)
-    run_until(simulation, lambda: store.head_state.job.version != store.state.job.version)
-    body = store.head_state.job.version_entry.body
+    run_until(simulation, lambda: get_job_state(store.head_state).version != get_job_state(store.state).version)
+    body = get_job_state(store.head_state).version_entry.body
     assert isinstance(body, RoundSaved)
     for machine in simulation.coordinators:
         machine.stop()
@@ -118,7 +119,7 @@ def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries
         for machine in coordinators:
             new_state = machine.coordinator.replica.state
             assert new_state.witness_entry == state.witness_entry
-            assert new_state.job.closed_round_count == state.job.closed_round_count
+            assert get_job_state(new_state).closed_round_count == get_job_state(state).closed_round_count
 
     disks = OldDisks(create_simulations("striped", 1)[0])
     disks.run(run_faults)
@@ -141,7 +142,7 @@ def test_roster_change_on_a_restored_log_needs_no_recovery(has_later_rounds):
             resume_rounds()
         disks.wait(10)
         disks.stop_machines(coordinators)
-        intact_disk, version = dict(leader.disk.files), leader.coordinator.replica.state.job.version
+        intact_disk, version = dict(leader.disk.files), get_job_state(leader.coordinator.replica.state).version
         for machine in coordinators:
             disks.mount_disk(machine, backup)
         disks.start_machines([*coordinators, newcomer], 8)
@@ -150,7 +151,7 @@ def test_roster_change_on_a_restored_log_needs_no_recovery(has_later_rounds):
         leader.stop()
         disks.mount_disk(leader, intact_disk)
         disks.start_machines([leader], 15)
-        assert all(machine.coordinator.replica.state.job.version == version for machine in coordinators)
+        assert all(get_job_state(machine.coordinator.replica.state).version == version for machine in coordinators)
 
     disks = OldDisks(Simulation(0, hospital_count=12))
     disks.run(run_faults)
@@ -279,7 +280,7 @@ def test_last_job_change_stays_although_its_only_disk_has_crashed_at_once(is_wit
             for machine in coordinators:
                 machine.stop(is_power_loss=True)
             crashed_disk = dict(crashed.disk.files)
-        entry = leader.coordinator.replica.state.job.version_entry
+        entry = get_job_state(leader.coordinator.replica.state).version_entry
         for machine in coordinators:
             disks.mount_disk(machine, backup)
         disks.start_machines(coordinators, 8)
@@ -371,7 +372,7 @@ def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeyp
                 disks.mount_disk(machine, backup)
             disks.start_machines(present, 5)
             disks.recover_log()
-            round_ids.append(present[0].coordinator.replica.state.job.version.round_id)
+            round_ids.append(get_job_state(present[0].coordinator.replica.state).version.round_id)
         assert round_ids[1] > round_ids[0] if has_correct_permit else round_ids[1] == round_ids[0]
 
     [simulation] = create_simulations("striped", 1)
@@ -424,7 +425,7 @@ def test_job_change_moves_to_replaced_if_its_only_disk_has_not_recorded_the_comm
         backup = disks.back_up_log()
         disks.change_job()
         disks.stop_machines(coordinators)
-        version = leader.coordinator.replica.state.job.version
+        version = get_job_state(leader.coordinator.replica.state).version
         crashed_disk = {path: data for path, data in leader.disk.files.items() if not path.endswith("/commit")}
         for machine in coordinators:
             disks.mount_disk(machine, backup)
@@ -450,16 +451,19 @@ def test_job_change_that_was_never_committed_does_not_return_with_an_old_disk():
         for machine in simulation.hospitals:
             machine.stop()
         simulation.timeline.run_until(simulation.timeline.now + 12)
-        version, earlier_disk = leader.coordinator.replica.state.job.version, dict(leader.disk.files)
+        version, earlier_disk = get_job_state(leader.coordinator.replica.state).version, dict(leader.disk.files)
         assert "outcome is unknown" in change_job(simulation, leader, stop_followers)
-        assert leader.coordinator.replica._store.head_state.job.version != version
+        assert get_job_state(leader.coordinator.replica._store.head_state).version != version
         for files in (earlier_disk, dict(leader.disk.files)):
             leader.stop()
             leader.disk.restore(files)
             for machine in simulation.coordinators:
                 machine.start()
             simulation.timeline.run_until(simulation.timeline.now + 15)
-            assert all(machine.coordinator.replica.state.job.version == version for machine in simulation.coordinators)
+            assert all(
+                get_job_state(machine.coordinator.replica.state).version == version
+                for machine in simulation.coordinators
+            )
         for machine in simulation.hospitals:
             machine.start()
 

@@ -6,6 +6,7 @@ from padsum.coordinator.requests import SetJobStatus
 from padsum.protocol.log import JobChanged
 from padsum.replication.errors import ReplicationError
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.latest_job import get_job_coordinator
 
 
 def change_job(simulation, leader, inject_fault):
@@ -16,7 +17,7 @@ def change_job(simulation, leader, inject_fault):
         try:
             async with term.quiesce_rounds():
                 inject_fault()
-                model = term.leader.job.history.model
+                model = get_job_coordinator(term.leader).history.model
                 outcomes.append(await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model))
         except ReplicationError as error:
             outcomes.append(str(error))

@@ -9,6 +9,7 @@ from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from tests.simulation.checker import decode_frame
 from tests.simulation.network import Endpoint
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.latest_job import get_job_state
 
 # 64 MB, an aggregate of 32 million values, at 3 Mbit/s.
 SLOW_TRANSFER_S = 170
@@ -93,7 +94,7 @@ def test_new_leader_saves_two_closed_rounds_in_order(simulation):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(Endpoint, "writelines", drop_late_responses)
             run_until(simulation, lambda: len(leader.term.leader.state.closed_entries) > 1)
-        round_ids = leader.term.leader.state.job.active_round_ids
+        round_ids = get_job_state(leader.term.leader.state).active_round_ids
         leader.stop()
         run_until(simulation, lambda: round_ids[-1] in simulation.checker.saved_rounds)
         assert tuple(simulation.checker.saved_rounds)[-2:] == round_ids

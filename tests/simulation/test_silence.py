@@ -5,6 +5,7 @@ import pytest
 from padsum.scheduling.settings import RoundSettings
 from tests.simulation.network import Endpoint
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.latest_job import get_job_coordinator
 
 SLOW_PART_COUNT = 12
 SLOW_PART_INTERVAL_S = 0.5
@@ -24,7 +25,7 @@ def test_round_without_enough_reachable_holders_ends_after_the_silence_timeout(m
         leader, *_ = run_until_healthy(simulation)
         run_until_sent(simulation, message_type)
         simulation.network.add_partition(simulation.hospitals[::2], [leader])
-        run_until(simulation, lambda: leader.term.leader.job.round is None, timeout_s=5.0)
+        run_until(simulation, lambda: get_job_coordinator(leader.term.leader).round is None, timeout_s=5.0)
         simulation.network.partitions.clear()
 
     create_simulation().run(run_faults)
@@ -34,7 +35,7 @@ def test_uploads_that_take_longer_than_the_silence_timeout_are_listed(monkeypatc
     def run_faults(simulation):
         leader, *_ = run_until_healthy(simulation)
         run_until_sent(simulation, "Open")
-        round_id, started_at = leader.term.leader.job.round.plan.round_id, simulation.timeline.now
+        round_id, started_at = get_job_coordinator(leader.term.leader).round.plan.round_id, simulation.timeline.now
         write_parts, slow_endpoints = Endpoint.writelines, set()
 
         def write_slowly(endpoint, parts):
@@ -49,7 +50,7 @@ def test_uploads_that_take_longer_than_the_silence_timeout_are_listed(monkeypatc
                 endpoint.transmit(data[index : index + 1 if index < SLOW_PART_COUNT - 1 else None])
 
         monkeypatch.setattr(Endpoint, "writelines", write_slowly)
-        run_until(simulation, lambda: leader.term.leader.job.round is None)
+        run_until(simulation, lambda: get_job_coordinator(leader.term.leader).round is None)
         monkeypatch.undo()
         assert simulation.timeline.now > started_at + SLOW_PART_COUNT * SLOW_PART_INTERVAL_S
         assert len(simulation.checker.rounds[round_id].participant_ids) == len(slow_endpoints)

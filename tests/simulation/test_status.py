@@ -9,6 +9,7 @@ from padsum.dashboard.metrics import render_metrics
 from padsum.replication.errors import ReplicationError
 from tests.simulation.retention import find_blob_name
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+from tests.support.latest_job import get_job_state
 
 
 @pytest.fixture(autouse=True)
@@ -70,7 +71,7 @@ def test_follower_that_cannot_be_dialed_is_named_and_fetches_the_commits(monkeyp
                 simulation.timeline.run_until(simulation.timeline.now + 4)
                 assert leader.coordinator.replica.state.index > state.index
                 assert blocked.coordinator.replica.state.index >= state.index
-                assert find_blob_name(blocked.disk, state.job.version_entry.body.aggregate_digest)
+                assert find_blob_name(blocked.disk, get_job_state(state).version_entry.body.aggregate_digest)
                 assert list_causes(simulation, leader, blocked) == ["coordinator_dial"]
         run_until(simulation, lambda: not list_causes(simulation, leader, blocked))
 
@@ -117,9 +118,11 @@ def test_follower_that_cannot_read_its_disk_is_named_in_every_status():
 def lose_checkpoint_everywhere(simulation):
     """Restart all coordinators without their last checkpoint. Return its digest, file name and content."""
     machines = run_until_healthy(simulation)
-    run_until(simulation, lambda: all(item.coordinator.replica.state.job.checkpoint.round_id for item in machines))
+    run_until(
+        simulation, lambda: all(get_job_state(item.coordinator.replica.state).checkpoint.round_id for item in machines)
+    )
     run_until(simulation, lambda: len({item.coordinator.replica._store.head_state.index for item in machines}) == 1)
-    digest = machines[0].coordinator.replica._store.head_state.job.checkpoint.digest
+    digest = get_job_state(machines[0].coordinator.replica._store.head_state).checkpoint.digest
     name = find_blob_name(machines[0].disk, digest)
     for machine in machines:
         machine.stop(is_power_loss=False)

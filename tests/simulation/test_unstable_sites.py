@@ -12,6 +12,7 @@ from tests.simulation.federation import Simulation
 from tests.simulation.network import Endpoint
 from tests.simulation.test_handover import run_until_saved
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.latest_job import get_job_state
 
 
 @pytest.fixture
@@ -145,7 +146,7 @@ def test_site_leaves_a_route_that_stalls_at_its_uploads(monkeypatch):
         break_uploads(simulation, monkeypatch, lambda end: (end.process, end.peer.process) == processes, is_reset=False)
         wait(simulation, 10)
         round_id = state().last_round_id
-        run_until(simulation, lambda: state().job.get_included_round_id(site.node_id) > round_id, 120)
+        run_until(simulation, lambda: get_job_state(state()).get_included_round_id(site.node_id) > round_id, 120)
         monkeypatch.undo()
 
     simulations = (Simulation(seed, hospital_count=14, aggregator_node_count=0) for seed in itertools.count())

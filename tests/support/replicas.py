@@ -24,6 +24,7 @@ from padsum.transport.rpc import serve_requests
 from padsum.transport.server import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.support.events import EventList
+from tests.support.latest_job import get_job_state
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 HOSPITAL_IDS = tuple(range(11))
@@ -44,7 +45,7 @@ async def commit_and_store(leadership, body, blobs=()):
 
 async def close_round(replica, leadership, size_bytes=2000):
     """Open and close a round as a leader does, unless a closed one is left over. Return its RoundClosed entry."""
-    if replica.state.job.status is None:
+    if get_job_state(replica.state).status is None:
         model = os.urandom(100)
         await leadership.commit(JobChanged("running", compute_digest(model), True), [model])
     if not replica.state.closed_entries:

@@ -70,7 +70,7 @@ def _may_end(state: LogState, job_id: str, loss: ModelLoss) -> bool:
     if not _is_recovered(job):
         return job_id not in costs
     is_lost = job.status != "stopped" and (job_id not in costs or costs[job_id].state == "lost")
-    return job.is_active or is_lost or job_id == state.job_id
+    return job.is_active or is_lost or job_id == state.latest_job_id
 
 
 async def _end_job(
@@ -128,10 +128,11 @@ async def _read_earlier_costs(state: LogState, archive: Archive, is_recovered: b
     jobs = await archive.list_jobs()
     for job in reversed(jobs):
         if isinstance(model := await find_last_model(archive, job), ReplayedModel):
-            fields = upgrade_costs(model.frozen.progress, state.job.closed_round_count if job is jobs[-1] else 0)
+            closed_count = state.get_job(state.latest_job_id).closed_round_count if job is jobs[-1] else 0
+            fields = upgrade_costs(model.frozen.progress, closed_count)
             costs = msgspec.convert(fields, dict[str, JobCosts])
             # No entry of an earlier release has a job ID, so a stop with one is that of a previous leader's upgrade.
-            is_interrupted = job is jobs[-1] and (job.status != "stopped" or state.job_id == model.job_id)
+            is_interrupted = job is jobs[-1] and (job.status != "stopped" or state.latest_job_id == model.job_id)
             if (is_interrupted and is_recovered) or model.digest != job.version_digest:
                 costs[model.job_id] = replace(costs[model.job_id], state="lost")
             elif is_interrupted:

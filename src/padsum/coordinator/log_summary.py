@@ -45,7 +45,7 @@ async def predict_outcomes(archive: Archive, state: LogState, committed_state: L
         *(
             predict_outcome(job_id, indexed_job)
             for job_id, job in state.jobs.items()
-            if not job.is_ended or job_id == state.job_id or _is_ended_by_recovery(state, job_id)
+            if not job.is_ended or job_id == state.latest_job_id or _is_ended_by_recovery(state, job_id)
             if job.version.digest and (indexed_job := archive.job_index.get_job(job_id))
         )
     )

@@ -177,7 +177,7 @@ def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
 
     def is_lost(entry: Entry) -> bool:
         job = state.jobs.get(job_id := log_format.get_series_id(entry))
-        if job is None or log_format.is_permanent(entry) or (job.is_ended and job_id != state.job_id):
+        if job is None or log_format.is_permanent(entry) or (job.is_ended and job_id != state.latest_job_id):
             return True
         return entry.term < state.forced_recovery_term and entry.index < job.checkpoint.entry_index
 

@@ -388,13 +388,9 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return max(self.pruned_indexes.values(), default=0)
 
     @property
-    def job_id(self) -> str:
-        """The latest job."""
+    def latest_job_id(self) -> str:
+        """The last job that was submitted. A recovery keeps its model although it has ended."""
         return next(reversed(self.jobs), UNNAMED_JOB_ID)
-
-    @property
-    def job(self) -> JobState:
-        return self.get_job(self.job_id)
 
     def get_job(self, job_id: str) -> JobState:
         """An unknown job has no status."""

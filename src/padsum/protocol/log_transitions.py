@@ -186,11 +186,11 @@ def _require_job(state: LogState, job_id: str) -> JobState:
     """An entry that names no job belongs to the only one."""
     if job_id and job_id not in state.jobs:
         raise LogError(f"job_id={job_id} is not one of {list(state.jobs)}")
-    return state.get_job(job_id or state.job_id)
+    return state.get_job(job_id or state.latest_job_id)
 
 
 def _put_job(state: LogState, job_id: str, job: JobState) -> LogState:
-    return replace(state, jobs=state.jobs | {job_id or state.job_id: job})
+    return replace(state, jobs=state.jobs | {job_id or state.latest_job_id: job})
 
 
 def _require_no_round(job: JobState, body: Body) -> None:

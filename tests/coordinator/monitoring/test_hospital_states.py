@@ -44,5 +44,5 @@ def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):
     script = CheckingScript()
     script.encoders[3].weight = 0.01
     script.run_until(lambda: "privacy budget" in describe_roster(script.leader, script.now)[3].problem)
-    monkeypatch.setattr(type(script.leader.job.history.model), "is_finished", True)
+    monkeypatch.setattr(type(script.job_coordinator.history.model), "is_finished", True)
     assert not describe_roster(script.leader, script.now)[3].problem

@@ -122,7 +122,9 @@ def test_suspension_counts_towards_the_age_of_an_update(buffered_type, suspensio
         assert any(isinstance(effect, DrawPads) for effect in hospital.poll()) == is_masked
     else:
         script._poll_hospital(0)
-        next_model = TrainingModel((*script.leader.job.history.model.steps, (99, (0,) * TrainingModel.task.length)))
+        next_model = TrainingModel(
+            (*script.job_coordinator.history.model.steps, (99, (0,) * TrainingModel.task.length))
+        )
         assert hospital.jobs[next_model.job_id].updates.is_ready(next_model, script.now) == is_masked
 
 

@@ -126,7 +126,7 @@ def test_only_a_statistic_round_waits_for_a_hospital_that_is_still_computing(mod
 
 def test_sum_of_a_probe_does_not_predict_the_next_field():
     script, totals = CheckingScript(CenteringModel), []
-    script.leader.job.planner.widths.record_sum = lambda task, total, participant_count: totals.append(total)
+    script.job_coordinator.planner.widths.record_sum = lambda task, total, participant_count: totals.append(total)
 
     assert script.save_rounds(1)[0] == PROBE_LIMIT and not totals
     assert script.save_rounds(1)[0] == 1.0 and len(totals) == 1
@@ -168,13 +168,13 @@ def test_paced_round_is_previewed_in_its_own_field_while_the_hospitals_compute()
     widths, task = WidthController(), Task("training", 150_000, 127)
     widths.record_sum(task, np.ones(task.length, np.int64), HOSPITAL_COUNT)
     # The scripted model has too few values for its field to affect the size of a pad.
-    script.leader.job.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
+    script.job_coordinator.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
     script.run_for(10)
-    expected_pad_bytes = script.leader.job.scheduler.required_pad_bytes
+    expected_pad_bytes = script.job_coordinator.scheduler.required_pad_bytes
 
     for hospital_id in range(HOSPITAL_COUNT):
-        status = msgspec.structs.replace(script.leader.job.subscriptions.get_status(hospital_id), is_ready=False)
+        status = msgspec.structs.replace(script.job_coordinator.subscriptions.get_status(hospital_id), is_ready=False)
         script.leader.handle_message(hospital_id, status, script.now)
     script.run_for(10)
 
-    assert script.leader.job.scheduler.required_pad_bytes == expected_pad_bytes
+    assert script.job_coordinator.scheduler.required_pad_bytes == expected_pad_bytes
