@@ -77,6 +77,11 @@ drops a saved round without a later recovery, which the documents rule out. So t
 |---|---|
 | Ignore the times | Loses r in B. The exhaustive search finds that planted bug, `any_recovery_accepts_later_losses` |
 | Ignore them while a majority of the processes has run since the recovery | Not built. It would help until the next restart, but not after an interrupted recovery, and adds a second rule for dropping saved rounds |
+| Let the leader of the forced generation commit a later date for its recovery | Not built. While that generation lives, some majority has run in it at every moment, so no other log can have saved a round since. It needs a new entry type, and a leader that waits for that commit instead of leaving the generation |
 | Correct clocks in `--recovery` | A lighter workload, so it was not done |
 
-A fresh seed can therefore fail with the status "that the other lacks". `test_wrong_clocks.py` shows the limit: a second recovery is needed if the lost rounds are dated after the first, and not otherwise.
+A fresh seed can therefore fail with the status "that the other lacks". `test_wrong_clocks.py` separates two cases, both of which need a disk whose lost rounds are dated after the recovery and known to no hospital:
+
+- **After a restart of all, it is inherent.** A passing test runs A and B. In both, r precedes the recovery by term and by ID and follows it by time, the replicas wait, and X keeps r.
+- **While the recovered coordinators still run,** as in seed 6123, it is not. That case is a strict expected failure. It costs one more `padsum recover`, which the status advises, and loses no entry;
+  a mistake in either fix would drop saved rounds without an operator.
