@@ -31,7 +31,11 @@ Any operator's backup counts, also an auditor's single one, which can hide a dea
 Debian's Prometheus 2.42 was used; conda-forge's 2.34 has no `promtool`. `promtool test rules` covers the delays and thresholds of all 13 alerts on synthetic series, in 4 s.
 A server scrapes a real cluster with the configuration from the manual, through a missing backup, a stopped key server and a lost majority. There the test accepts
 pending alerts, since their delays reach an hour. It also runs each query of the Grafana dashboard and requires a value. No rule needed a change.
-The dashboard has not been opened in Grafana itself, and the backup units have passed only `systemd-analyze verify` and a run of their command.
+The dashboard has not been opened in Grafana itself, which neither Debian nor conda-forge packages.
+
+The units ran once under systemd 252, in a Debian 12 container of `systemd-nspawn`: 12 hospitals, three coordinators and a key server from `install-service`, and the backup units by the manual's commands.
+The timer, overridden to every minute, made incremental backups of 36 and 58 rounds, the first just after a coordinator's SIGKILL. systemd restarted that coordinator, and no round was abandoned.
+`journalctl -p warning` selected 14 of 1,111 lines, and a fatal error of `backup` had priority 3. The first attempt failed, because the bundles lay inside the output of `init`, which only its owner may enter.
 
 Three clusters in one network namespace exposed a bug: two hospitals with the same default metrics port both passed `bind`, because of `SO_REUSEADDR`.
 The second failed in `listen`, outside the handler that picks a free port, and exited.
