@@ -127,6 +127,13 @@ def test_link_device_takes_precedence_over_default_device():
         ({"hospital": [{"name": ""}]}, "expected 1 to 100 characters"),
         ({"name": "Morrow Imaging"}, "expected 1 to 40 letters"),
         ({"rounds": {"scheme": "Striped"}}, 'expected "graph" or "striped"'),
+        ({"job": {"interval_s": "3m"}}, 'job.interval_s = "3m": expected a number or "default"'),
+        ({"job": {"hospital_ids": "0-11"}}, "expected a list in brackets, each item an integer"),
+        ({"job": {"hospital_ids": ["hospital-1"]}}, 'job.hospital_ids[0] = "hospital-1": expected an integer'),
+        ({"job": {"subgroups": "sex"}}, "expected a list in brackets, each item a string in quotes"),
+        ({"job": {"privacy": {"hospital_ids": [1]}}}, "move it above the header [job.privacy]"),
+        ({"key": {"trunk": [{"site_bytes_per_s": 4}]}}, "move it above the header [[key.trunk]]"),
+        ({"rounds": {"retention_days": 4}}, "move it above the first header"),
     ],
 )
 def test_error_says_what_to_type_instead(table, expected_message):

@@ -153,12 +153,20 @@ def test_minimum_cohort_survives_the_loss_of_the_settings(config):
     assert read_site_settings(config.bundle_directory).min_cohort_size == 20
 
 
+@pytest.mark.parametrize(("key", "value"), [("require_approval", "true"), ("proxy", '"http://user:secret@host:1"')])
+def test_setting_that_is_appended_below_the_data_sets_is_refused(config, key, value):
+    (config.bundle_directory / "site.toml").write_text(f'[datasets]\nchildren = "/srv/children"\n{key} = {value}\n')
+    with pytest.raises(ConfigError, match=rf"site.toml: .*{key}.* above the header \[datasets\]") as error:
+        read_site_settings(config.bundle_directory)
+    assert "secret" not in str(error.value)
+
+
 def test_invalid_change_leaves_the_settings(config):
     settings = read_site_settings(config.bundle_directory)
     with pytest.raises(DataError, match="not an imported data set"):
         add_dataset(config, "adults", config.bundle_directory)
     save_dataset(directory := config.bundle_directory / "adults", build_dataset(20))
-    for name in ("default", "", "a/b"):
+    for name in ("default", "", "a/b", "proxy"):
         with pytest.raises(ConfigError, match="name"):
             add_dataset(config, name, directory)
     with pytest.raises(ConfigError, match="MODULE:NAME"):

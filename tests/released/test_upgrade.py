@@ -1,4 +1,4 @@
-"""A federation of each release is upgraded in mid-job, by the steps of CHANGELOG.md."""
+"""A federation of each release is upgraded in mid-job, by the steps of docs/upgrading.md."""
 
 import csv
 import json
@@ -150,7 +150,7 @@ def test_recording_starts_after_another_process_has_taken_its_ports(module_port_
 
 @pytest.fixture(scope="module", params=RELEASED_COMMITS)
 def recording(request, tmp_path_factory, module_port_allocator):
-    """A federation after the changelog's first step, with the release's last status, exports and ledgers."""
+    """A federation that is paused and backed up, with the release's last status, exports and ledgers."""
     directory = tmp_path_factory.mktemp("release")
     release = Release(request.param, directory)
     if not release.extract_source():
@@ -216,7 +216,7 @@ def continue_ended_job(nodes):
 
 
 def upgrade_all_but_one_site(recording, nodes):
-    """Follow the changelog until rounds run without LATE_NAME."""
+    """Follow the upgrade steps until rounds run without LATE_NAME."""
     directory = recording.release.directory
     hospital_names = [name for name in nodes.names if name.startswith("hospital")]
     nodes.start([LATE_NAME], is_release=True)

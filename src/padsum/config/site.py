@@ -1,6 +1,7 @@
 """The files of a hospital's bundle that only its administrator writes: site.toml and decisions.json."""
 
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -55,10 +56,7 @@ class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         for trainer in self.trainers or ():
             if trainer != BUILTIN_TRAINER and not all(trainer.rpartition(":")):
                 raise ConfigError(f"trainers has {trainer!r}; expected {BUILTIN_TRAINER!r} or a job's MODULE:NAME")
-        for name in self.datasets:
-            check_dataset_name("a data set's name", name)
-            if name == DEFAULT_DATASET_NAME:
-                raise ConfigError(f"the data set {name!r} is learning.data in node.toml; choose another name")
+        _check_dataset_names(self.datasets)
 
     @property
     def has_restrictions(self) -> bool:
@@ -69,6 +67,15 @@ class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def get_proxy(self) -> Proxy | None:
         return select_proxy(self.proxy, self.no_proxy)
+
+
+def _check_dataset_names(names: Iterable[str]) -> None:
+    for name in names:
+        check_dataset_name("a data set's name", name)
+        if name == DEFAULT_DATASET_NAME:
+            raise ConfigError(f"the data set {name!r} is learning.data in node.toml; choose another name")
+        if name in SiteSettings.__struct_fields__:
+            raise ConfigError(f"{name} is a setting, and no data set's name; it belongs above the header [datasets]")
 
 
 class JobDecision(msgspec.Struct, frozen=True):
@@ -146,6 +153,12 @@ def read_site_settings(bundle_directory: Path) -> SiteSettings:
         with suppress(VanishedDecisionsError):  # `read_consent` reports it.
             copies = read_decisions(bundle_directory) or Decisions()
             table = {"require_approval": copies.requires_approval, "min_cohort_size": copies.min_cohort_size} | table
+    if isinstance(datasets := table.get("datasets"), dict):
+        # A setting that is appended to the file lands in this table, and the conversion's error would not name it.
+        try:
+            _check_dataset_names(datasets)
+        except ConfigError as error:
+            raise ConfigError(f"{path}: {error}") from None
     try:
         return convert_table(table, SiteSettings, path, bundle_directory)
     except ConfigError as error:

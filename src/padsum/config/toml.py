@@ -23,6 +23,13 @@ _FREE_FORM_TABLE_NAME = "trainer_options"
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
 _SITE_PATH_PATTERN = re.compile(r"\.(learning\.data|key_device\.\w+_path|coordinator\.etcd_binary)$")
 _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
+_TYPE_DESCRIPTIONS: dict[type, str] = {
+    inspect.BoolType: "true or false",
+    inspect.IntType: "an integer",
+    inspect.FloatType: "a number",
+    inspect.StrType: "a string in quotes",
+    inspect.CustomType: "a path in quotes",
+}
 
 T = TypeVar("T")
 Table = dict[str, Any]
@@ -174,18 +181,50 @@ def _find_type(root_type: type, key_path: str) -> inspect.Type | None:
         else:
             info = info.item_type if isinstance(info, inspect.CollectionType) else None
         if isinstance(info, inspect.UnionType):
-            info = info.types[0]
+            types = tuple(item for item in info.types if not isinstance(item, inspect.NoneType))
+            info = types[0] if len(types) == 1 else inspect.UnionType(types)
     return info
+
+
+def _list_keys(root_type: type, key_path: str) -> list[str]:
+    info = _find_type(root_type, key_path)
+    return [field.encode_name for field in info.fields] if isinstance(info, inspect.StructType) else []
+
+
+def _describe_type(info: inspect.Type | None) -> str:
+    if isinstance(info, inspect.Metadata):
+        return _describe_type(info.type)
+    if isinstance(info, inspect.LiteralType):
+        return " or ".join(map(format_value, info.values))
+    if isinstance(info, inspect.UnionType):
+        return " or ".join(map(_describe_type, info.types))
+    if isinstance(info, inspect.CollectionType):
+        return f"a list in brackets, each item {_describe_type(info.item_type)}"
+    return _TYPE_DESCRIPTIONS.get(type(info), "a table")
+
+
+def _explain_unknown_key(name: str, table_path: str, root_type: type) -> str:
+    """A line that is appended to a file belongs to the last table, so `name` may be a key of an enclosing one."""
+    header_path = table_path
+    while header_path:
+        parent_path = header_path.rpartition(".")[0]
+        if name in _list_keys(root_type, parent_path):
+            header = re.sub(r"\[\d+\]", "", header_path)
+            header = f"[[{header}]]" if header_path.endswith("]") else f"[{header}]"
+            return f"unknown key; move it above the {f'header {header}' if parent_path else 'first header'}"
+        header_path = parent_path
+    similar_names = difflib.get_close_matches(name.lower(), _list_keys(root_type, table_path), n=1)
+    return f"unknown key; did you mean {similar_names[0]}?" if similar_names else "unknown key"
 
 
 def _explain_reason(reason: str, info: inspect.Type | None) -> str:
     """Replace a reason of msgspec that does not say what to type instead."""
-    if isinstance(info, inspect.LiteralType):
-        return f"expected {' or '.join(map(format_value, info.values))}"
     if isinstance(info, inspect.Metadata) and "regex" in reason and info.extra_json_schema:
         return f"expected {info.extra_json_schema['description']}"
     if reason == "Expected `array`, got `object`":
         return "expected a list; a repeated table takes double brackets, [[NAME]]"
+    if info is not None and re.fullmatch(r"Expected `[^`]*`, got `\w+`|Invalid enum value .*", reason):
+        return f"expected {_describe_type(info)}"
     return reason
 
 
@@ -193,14 +232,11 @@ def _describe_error(message: str, table: Mapping[str, Any], struct_type: type) -
     """Rewrite msgspec's "reason - at `$.a.b`" as "a.b = value: reason"."""
     reason, _, location = message.partition(" - at `$")
     key_path = location.removesuffix("`").removeprefix(".")
-    info = _find_type(struct_type, key_path)
     if unknown_field := re.fullmatch(r"Object contains unknown field `(.*)`", reason):
+        reason = _explain_unknown_key(unknown_field[1], key_path, struct_type)
         key_path = f"{key_path}.{unknown_field[1]}".removeprefix(".")
-        known_names = [field.encode_name for field in info.fields] if isinstance(info, inspect.StructType) else []
-        similar_names = difflib.get_close_matches(unknown_field[1].lower(), known_names, n=1)
-        reason = f"unknown key; did you mean {similar_names[0]}?" if similar_names else "unknown key"
     else:
-        reason = _explain_reason(reason, info)
+        reason = _explain_reason(reason, _find_type(struct_type, key_path))
     if not key_path:
         return reason
     value: Any = table

@@ -16,7 +16,7 @@ MAX_NAMED_HOSPITAL_COUNT = 20
 _HOSPITAL_DETAILS = {
     "hospital_faulty": "Have the site test the machine's memory.",
     "hospital_disconnected": "Have the site check that `padsum hospital` runs, then run `padsum doctor`.",
-    "hospital_outdated": "Have the site upgrade by the changelog. Rounds run without it until then.",
+    "hospital_outdated": "Have the site follow docs/upgrading.md. Rounds run without it until then.",
     "hospital_silent": "The connection is open, but the process is frozen or the line drops its packets.",
 }
 
