@@ -24,11 +24,20 @@ def create_capacity(lifetime_s=900.0, rate=10_000.0, **settings):
     return KeyCapacity(create_policy(20), RoundSettings(**settings), list(IDS), rates, GROUPS, lifetime_s)
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
 @pytest.mark.parametrize("lifetime_s", [900.0, np.inf])
 @pytest.mark.parametrize("scheme", ["striped", "graph"])
 def test_job_that_fits_gets_no_warning(lifetime_s, scheme):
     capacity = create_capacity(lifetime_s=lifetime_s, scheme=scheme)
     assert capacity.check_load(capacity.check_job(JOB, 600), []) is None
+
+
+@pytest.mark.parametrize("scheme", ["striped", "graph"])
+def test_unlimited_key_lifetime_gives_the_verdict_of_a_long_one(scheme):
+    capacities = [create_capacity(lifetime_s=lifetime_s, scheme=scheme) for lifetime_s in (1e9, np.inf)]
+    expected_warning, warning = (capacity.check_fit(JOB, 1, [])[1] for capacity in capacities)
+    assert "will be late" in warning
+    assert warning == expected_warning
 
 
 def test_configured_timeout_decides_how_long_key_is_usable():

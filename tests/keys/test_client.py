@@ -240,6 +240,58 @@ async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_
     await wait_until_async(lambda: draw(client, [0]))
 
 
+@pytest.fixture
+async def stalled_client(network, monkeypatch):
+    """Return a client whose calls to shard 0 time out after 0.05 s, and the event that ends that shard's stall."""
+    monkeypatch.setattr(endpoint, "MIN_TIMEOUT_S", 0.05)
+    client, may_reply = network.create_client(5), asyncio.Event()
+    server = client._sources_by_peer[0].endpoint
+    transfer_bytes = server._transfer_bytes
+
+    async def reply_late(*arguments):
+        await may_reply.wait()
+        return await transfer_bytes(*arguments)
+
+    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
+    monkeypatch.setattr(server, "_get_peak_latency", lambda now: 0.0)
+    return client, may_reply
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+async def test_draw_with_a_minimum_timeout_awaits_a_stalled_shard(stalled_client, has_timed_out):
+    client, may_reply = stalled_client
+    if has_timed_out:
+        assert not await draw(client, [0])
+    asyncio.get_running_loop().call_later(0.5, may_reply.set)
+    assert list(await client.draw_pads(2, [0], SIZE, 30, 20, min_timeout_s=25)) == [0]
+
+
+async def test_fetch_with_a_minimum_timeout_awaits_a_stalled_shard(network, stalled_client):
+    client, may_reply = stalled_client
+    pad = (await network.create_client(0).draw_pads(1, [5], SIZE, 30, 20, min_timeout_s=25))[5]
+    asyncio.get_running_loop().call_later(0.5, may_reply.set)
+    assert read_material((await client.fetch_pads(1, {0: pad.key_id}, SIZE, 25))[0]) == read_material(pad)
+
+
+async def test_shard_that_has_been_silent_for_the_minimum_timeout_is_not_awaited_again(stalled_client):
+    client, _ = stalled_client
+    assert not await client.draw_pads(1, [0], SIZE, 30, 20, min_timeout_s=0.2)
+    server = client._sources_by_peer[0].endpoint
+    server._responsiveness = None  # A wait would raise.
+    assert not await client.draw_pads(2, [0], SIZE, 30, 20, min_timeout_s=0.2)
+
+
+async def test_socket_opens_before_the_first_draw(network, monkeypatch):
+    monkeypatch.setattr(batch, "MAX_IDLE_S", 1000)
+    source = network.create_client(5)._sources_by_peer[0]
+    source.start_due_tasks()
+
+    async def has_socket():
+        return source.endpoint._idle_sockets
+
+    await wait_until_async(has_socket)
+
+
 async def test_shard_that_is_much_slower_than_the_others_is_reported(network, monkeypatch):
     for name in ("MIN_TIMEOUT_S", "MAX_TIMEOUT_S"):
         monkeypatch.setattr(endpoint, name, 1000)

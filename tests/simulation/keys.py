@@ -72,7 +72,7 @@ class KeyClient:
     async def close(self):
         pass
 
-    async def draw_pads(self, round_id, peer_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash):
+    async def draw_pads(self, round_id, peer_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s):
         service, generator, requested_at = self._service, self._timeline.generator, self._process.time()
         await self._wait_for_network()
         now, pads = self._timeline.now, {}
@@ -91,7 +91,7 @@ class KeyClient:
                 pads[peer_id] = self._create_pad(key_id, material, requested_at + key.expires_at - now)
         return await self._deliver_pads(round_id, pads)
 
-    async def fetch_pads(self, round_id, key_ids_by_peer, size_bytes):
+    async def fetch_pads(self, round_id, key_ids_by_peer, size_bytes, min_timeout_s):
         service, requested_at = self._service, self._process.time()
         await self._wait_for_network()
         now, pads = self._timeline.now, {}

@@ -1,6 +1,7 @@
 """The links of one padsum key server, reached through its batch calls."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 
@@ -61,7 +62,8 @@ class BatchSource:
         # The quarantined links, with the time of their next test.
         self._retest_times: dict[int, float] = {}
         self._retest_task: asyncio.Task[None] | None = None
-        self._requested_at = get_monotonic_time()
+        # The first empty request is due at once, so that the first round finds an open socket.
+        self._requested_at = -math.inf
         self._failures = LinkFailures()
         self._stock_cache = StockCache(endpoint, self.read_stock)
         self._failure_test_task: asyncio.Task[None] | None = None
@@ -78,17 +80,22 @@ class BatchSource:
         min_lifetime_s: float,
         void_after_s: float,
         plan_hash: bytes,
+        min_timeout_s: float,
     ) -> dict[int, Pad]:
         if round_id not in self._drawn_round_ids:
             self._drawn_round_ids.append(round_id)
         self._stock_cache.record_round(round_id, size_bytes)
         healthy_ids = [peer_id for peer_id in peer_ids if peer_id not in self._retest_times]
-        pads = await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash)
+        pads = await self._draw_batches(
+            round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s
+        )
         failed_ids = [peer_id for peer_id in healthy_ids if peer_id not in pads and peer_id not in self._retest_times]
         self._record_results("draw", pads, failed_ids)
         return pads
 
-    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+    async def fetch_pads(
+        self, round_id: int, references: Mapping[int, bytes], size_bytes: int, min_timeout_s: float
+    ) -> dict[int, Pad]:
         self._stock_cache.record_round(round_id, size_bytes)
         # A peer chooses its key ID, so a malformed one must cost only that peer's pad.
         peer_ids = [peer_id for peer_id, key_id in references.items() if len(key_id) == KEY_ID_SIZE]
@@ -102,7 +109,7 @@ class BatchSource:
                 key_ids=b"".join([references[peer_id] for peer_id in batch]),
             )
             # A single missing copy may be the sender's fault, so only a failed request counts against the links.
-            fetched_pads = await self._request_pads("fetch", request, size_bytes, MAX_TRANSFER_S)
+            fetched_pads = await self._request_pads("fetch", request, size_bytes, MAX_TRANSFER_S, min_timeout_s)
             self._record_results("fetch", fetched_pads or (), batch if fetched_pads is None else ())
             pads |= fetched_pads or {}
         return pads
@@ -191,6 +198,7 @@ class BatchSource:
         min_lifetime_s: float,
         void_after_s: float,
         plan_hash: bytes,
+        min_timeout_s: float = 0.0,
     ) -> dict[int, Pad]:
         pads: dict[int, Pad] = {}
         deadline = get_monotonic_time() + DRAW_TIMEOUT_FRACTION * void_after_s
@@ -204,7 +212,8 @@ class BatchSource:
                 void_after_s=float(void_after_s),
                 plan_hash=plan_hash,
             )
-            pads |= await self._request_pads("draw", request, size_bytes, deadline - get_monotonic_time()) or {}
+            max_transfer_s = deadline - get_monotonic_time()
+            pads |= await self._request_pads("draw", request, size_bytes, max_transfer_s, min_timeout_s) or {}
         return pads
 
     def _take_void_round_ids(self) -> list[int]:
@@ -216,12 +225,17 @@ class BatchSource:
         self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, call=call)
 
     async def _send_request(
-        self, call: str, request: BatchRequest, key_bytes: int, max_transfer_s: float
+        self, call: str, request: BatchRequest, key_bytes: int, max_transfer_s: float, min_timeout_s: float = 0.0
     ) -> Reply | None:
         self._requested_at = get_monotonic_time()
         max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), key_bytes)
         reply = await self.endpoint.send_request(
-            f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes, max_transfer_s, is_urgent=True
+            f"{EXTENSION_PREFIX}/{call}",
+            _encode(request),
+            max_reply_bytes,
+            max_transfer_s,
+            is_urgent=True,
+            min_timeout_s=min_timeout_s,
         )
         if reply is not None and self.endpoint.latency_s > SLOW_LATENCY_S:
             detail = f"a reply takes {self.endpoint.latency_s:.1f} s, so frequent rounds avoid these links if they can"
@@ -235,11 +249,16 @@ class BatchSource:
         return reply
 
     async def _request_pads(
-        self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int, max_transfer_s: float
+        self,
+        call: str,
+        request: DrawRequest | FetchRequest,
+        pad_bytes: int,
+        max_transfer_s: float,
+        min_timeout_s: float,
     ) -> dict[int, Pad] | None:
         """Return None without a valid reply."""
         key_bytes = request.size_bytes
-        if (reply := await self._send_request(call, request, key_bytes, max_transfer_s)) is None:
+        if (reply := await self._send_request(call, request, key_bytes, max_transfer_s, min_timeout_s)) is None:
             return None
         try:
             header = decode_delivery_header(reply.body, key_bytes)

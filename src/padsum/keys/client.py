@@ -180,14 +180,16 @@ class KeyClient:
         min_lifetime_s: float,
         void_after_s: float,
         plan_hash: bytes = b"",
+        min_timeout_s: float = 0.0,
     ) -> dict[int, Pad]:
         """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`.
 
         A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that.
+        A key server without a reply is awaited for at least `min_timeout_s`.
         """
         peer_ids = tuple(peer_ids)
         requests = [
-            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash)
+            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s)
             for source, group in self._group_peers(peer_ids).items()
         ]
         pads = self._merge_pads(await gather_results(requests))
@@ -196,10 +198,12 @@ class KeyClient:
             self._draws = self._draws.add_round(round_id)
         return pads
 
-    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+    async def fetch_pads(
+        self, round_id: int, references: Mapping[int, bytes], size_bytes: int, min_timeout_s: float = 0.0
+    ) -> dict[int, Pad]:
         """Fetch this hospital's copy of the pad that each peer drew. `references` has each `Pad.reference` by peer."""
         requests = [
-            source.fetch_pads(round_id, {peer_id: references[peer_id] for peer_id in group}, size_bytes)
+            source.fetch_pads(round_id, {peer_id: references[peer_id] for peer_id in group}, size_bytes, min_timeout_s)
             for source, group in self._group_peers(references).items()
         ]
         return self._merge_pads(await gather_results(requests))

@@ -14,7 +14,7 @@ from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
 from padsum.system_errors import describe_error
-from padsum.tasks import wait_for_task
+from padsum.tasks import Notifier, wait_for_task
 from padsum.transport.http_pool import HttpPool
 from padsum.transport.proxy import find_proxy
 from padsum.transport.tcp_counters import read_received_bytes
@@ -90,6 +90,9 @@ class Endpoint:
         self._slots = asyncio.Semaphore(MAX_CONNECTIONS)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._is_unresponsive = False
+        # When the request was sent whose timeout has set `_is_unresponsive`.
+        self._unanswered_at = -math.inf
+        self._responsiveness = Notifier()
         self._probe_task: asyncio.Task[None] | None = None
         self._long_probe_task: asyncio.Task[Reply | None] | None = None
         self._peak_latency_s = MIN_TIMEOUT_S
@@ -111,21 +114,27 @@ class Endpoint:
         max_transfer_s: float = MAX_TRANSFER_S,
         *,
         is_urgent: bool = False,
+        min_timeout_s: float = 0.0,
     ) -> Reply | None:
-        """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent.
+        """POST `body`, or GET if it is None. Return None without a reply.
+
+        A server counts as silent from a timeout until its next reply, and gets only probes meanwhile. The call then
+        returns at once, or waits for that reply until `min_timeout_s` after the timed-out request was sent.
 
         A request outlives its caller's timeout. Its late reply gives the server's latency, and cancelling it would add
         TLS handshakes to the load of a server that is already slow.
         """
         while (delay_s := self._retry_times.get(path, -math.inf) - get_monotonic_time()) > 0:
             await asyncio.sleep(delay_s)
+        if self._is_unresponsive and (delay_s := self._unanswered_at + min_timeout_s - get_monotonic_time()) > 0:
+            await self._responsiveness.wait_until(lambda: not self._is_unresponsive, delay_s)
         async with self._slots:
             now = get_monotonic_time()
             if self._is_unresponsive or self._is_closed:
                 self.start_probe()
                 return None
-            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now) if is_urgent else math.inf, MAX_TIMEOUT_S)
-            timeout_s += max_reply_bytes / MIN_SERVER_BYTES_PER_S
+            timeout_s = MIN_TIMEOUT_S + 2 * self._get_peak_latency(now) if is_urgent else math.inf
+            timeout_s = min(max(timeout_s, min_timeout_s), MAX_TIMEOUT_S) + max_reply_bytes / MIN_SERVER_BYTES_PER_S
             transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + MAX_TIMEOUT_S
             task: asyncio.Task[Reply | None] = self.start_task(
                 self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
@@ -147,7 +156,7 @@ class Endpoint:
             if not task.done():
                 task.add_done_callback(_discard_reply)
                 asyncio.get_running_loop().call_later(now + MAX_TIMEOUT_S - get_monotonic_time(), task.cancel)
-                self._handle_timeout(get_monotonic_time() - now, transfer.poll_progress())
+                self._handle_timeout(now, transfer.poll_progress())
                 return None
             return None if task.cancelled() else task.result()
 
@@ -180,8 +189,10 @@ class Endpoint:
     def _get_peak_latency(self, now: float) -> float:
         return self._peak_latency_s * float(0.5 ** ((now - self._peak_latency_time) / LATENCY_HALF_LIFE_S))
 
-    def _handle_timeout(self, timeout_s: float, is_arriving: bool) -> None:
-        self._is_unresponsive = True
+    def _handle_timeout(self, sent_at: float, is_arriving: bool) -> None:
+        if not self._is_unresponsive:
+            self._is_unresponsive, self._unanswered_at = True, sent_at
+        timeout_s = get_monotonic_time() - sent_at
         cause = "the line is too slow for a whole reply" if is_arriving else "no reply"
         self._report_unreachable(f"{cause} within timeout_s={timeout_s:.1f}")
         self.start_probe()
@@ -216,9 +227,12 @@ class Endpoint:
                 return None  # A later request has shown that the server works.
             # A refused or reset connection fails quickly, so it needs no circuit breaker.
             self._is_unresponsive = False
+            self._responsiveness.notify()
             self._report_unreachable(describe_error(error) if isinstance(error, OSError) else "an invalid reply")
             return None
         now = get_monotonic_time()
+        if self._is_unresponsive:
+            self._responsiveness.notify()
         self._is_unresponsive, self.is_reachable = False, True
         self.problems.clear_problem(KeyProblemCause.UNREACHABLE)
         self._peak_latency_s = min(max(self._get_peak_latency(now), now - sent_at), MAX_TIMEOUT_S)

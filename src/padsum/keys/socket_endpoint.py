@@ -96,8 +96,8 @@ class SocketEndpoint(Endpoint):
         status, self.roster_version = SOCKET_TRAILER.unpack(message.data[-SOCKET_TRAILER.size :])
         return status, bytearray(memoryview(message.data)[: -SOCKET_TRAILER.size])
 
-    def _handle_timeout(self, timeout_s: float, is_arriving: bool) -> None:
+    def _handle_timeout(self, sent_at: float, is_arriving: bool) -> None:
         """The idle sockets may be dead too, and each would cost another timeout."""
         while self._idle_sockets:
             self.start_task(self._idle_sockets.pop()[0].close())
-        super()._handle_timeout(timeout_s, is_arriving)
+        super()._handle_timeout(sent_at, is_arriving)

@@ -54,9 +54,12 @@ class KeySource(Protocol):
         min_lifetime_s: float,
         void_after_s: float,
         plan_hash: bytes,
+        min_timeout_s: float,
     ) -> dict[int, Pad]: ...
 
-    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]: ...
+    async def fetch_pads(
+        self, round_id: int, references: Mapping[int, bytes], size_bytes: int, min_timeout_s: float
+    ) -> dict[int, Pad]: ...
 
     def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None: ...
 

@@ -101,6 +101,7 @@ class StandardSource:
         min_lifetime_s: float,
         void_after_s: float,
         plan_hash: bytes,
+        min_timeout_s: float,
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
         for peer in filter(None, map(self._peers.get, peer_ids)):
@@ -114,7 +115,9 @@ class StandardSource:
         self._totals.unused_bytes -= size_bytes * len(pads)
         return pads
 
-    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+    async def fetch_pads(
+        self, round_id: int, references: Mapping[int, bytes], size_bytes: int, min_timeout_s: float
+    ) -> dict[int, Pad]:
         return {
             peer.peer_id: pad
             for peer in filter(None, map(self._peers.get, references))

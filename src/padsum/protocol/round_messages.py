@@ -11,6 +11,7 @@ from padsum.protocol.assignments import MemberAssignment
 from padsum.protocol.costs import JobId
 from padsum.protocol.log import Entry
 from padsum.protocol.plan import RoundPlan
+from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 MAX_TEXT_LENGTH = 500
 
@@ -26,6 +27,8 @@ class Open(BaseMessage, frozen=True):
     plan: RoundPlan
     assignment: MemberAssignment
     is_pipelined: bool = False
+    # How long the round awaits a slow member. A member awaits a slow key server for at least as long.
+    straggler_timeout_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_ROUND_TIMEOUT_S)] = 0.0
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

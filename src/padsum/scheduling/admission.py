@@ -53,7 +53,7 @@ def build_empty_network(
         is_ready=np.ones(len(ids), np.bool_),
         stock_bytes=np.zeros_like(rates),
         rates=rates,
-        capacity_bytes=rates * usable_lifetime_s,
+        capacity_bytes=np.multiply(rates, usable_lifetime_s, out=np.zeros_like(rates), where=rates > 0),
         is_reported=rates > 0,
         group_index=GroupIndex(groups, ids, rates.shape[1]),
         group_stock_bytes=np.zeros(len(groups)),

@@ -26,8 +26,8 @@ UP_FRACTION = 0.8
 SIZE_EXPONENT = 2.0
 # Whatever has taken this multiple of its measured duration is overdue.
 OVERDUE_FACTOR = 2.0
-# A paced round has time to spare. It awaits this share of the connected members for up to half of its interval, which
-# leaves a list of 90% after its usual dropouts.
+# A paced round has time to spare. It awaits this share of its responsive members when it opens, and again when it lists
+# them, each time for up to half of what is left of its interval. That leaves a list of 90%.
 PACED_READY_FRACTION = 0.95
 
 States = NDArray[np.uint8]

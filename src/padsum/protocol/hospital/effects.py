@@ -81,6 +81,8 @@ class DrawPads:
     min_lifetime_s: float
     requested_at: float
     plan_hash: bytes
+    # How long a key server without a reply is awaited at least.
+    min_timeout_s: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,7 @@ class FetchPads:
     padless_ids: tuple[int, ...]
     # Those whose part has an invalid MAC.
     unauthentic_ids: tuple[int, ...] = ()
+    min_timeout_s: float = 0.0
 
 
 @dataclass(frozen=True)

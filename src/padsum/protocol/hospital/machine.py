@@ -485,7 +485,9 @@ class Hospital:
         verify_boot_nonce(
             plan, identity.hospital_id, identity.boot_nonce, assignment.nonce_proof, assignment.skipped_ids
         )
-        round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
+        round_ = HospitalRound(
+            identity.hospital_id, plan, self.roster, identity.signer, self._clock, message.straggler_timeout_s
+        )
         if is_contributor := identity.hospital_id in plan.layout.contributor_ids:
             round_.check_skips(assignment.skipped_ids)
         self._rounds.check_capacity(active := ActiveRound(round_, model))

@@ -84,7 +84,13 @@ class HospitalRound:
     """`clock` is read again after the arithmetic, so that a pause cannot carry a result past a pad's expiry."""
 
     def __init__(
-        self, hospital_id: int, plan: RoundPlan, roster: Roster, signer: Signer, clock: Callable[[], float]
+        self,
+        hospital_id: int,
+        plan: RoundPlan,
+        roster: Roster,
+        signer: Signer,
+        clock: Callable[[], float],
+        min_key_timeout_s: float = 0.0,
     ) -> None:
         self.plan = plan
         self.round_id = plan.round_id
@@ -93,6 +99,7 @@ class HospitalRound:
         self._hospital_id = hospital_id
         self._authenticator = Authenticator(hospital_id, signer, roster, plan.plan_hash)
         self._clock = clock
+        self._min_key_timeout_s = min_key_timeout_s
         self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
         self.prime = self._scheme.vector_format.field.prime
         self._pad_format = get_pad_format(self._scheme.segments)
@@ -136,7 +143,15 @@ class HospitalRound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
         plan, peer_ids = self.plan, self.check_skips(skipped_ids)
         self._unmasked = _UploadContent(vector, skipped_ids, peer_ids)
-        return DrawPads(self.round_id, peer_ids, self._pad_bytes, plan.timeout_s, self._clock(), plan.plan_hash)
+        return DrawPads(
+            self.round_id,
+            peer_ids,
+            self._pad_bytes,
+            plan.timeout_s,
+            self._clock(),
+            plan.plan_hash,
+            self._min_key_timeout_s,
+        )
 
     def mask_update(self, pads: Mapping[int, Pad], model: Model) -> list[Effect]:
         """Consume `pads` and return the upload for the job of `model`. A failure also consumes the update."""
@@ -180,7 +195,15 @@ class HospitalRound:
         if parts or unauthentic_ids:
             padless_ids = tuple(parts.keys() - key_ids.keys())
             effects.append(
-                FetchPads(self.round_id, key_ids, self._pad_bytes, self._clock(), padless_ids, tuple(unauthentic_ids))
+                FetchPads(
+                    self.round_id,
+                    key_ids,
+                    self._pad_bytes,
+                    self._clock(),
+                    padless_ids,
+                    tuple(unauthentic_ids),
+                    self._min_key_timeout_s,
+                )
             )
         return effects
 

@@ -380,6 +380,7 @@ class JobCoordinator:
         self.scheduler.reserve_round(plan.round_id, layout, pad_bytes, now)
         self._overlap = self.planner.overlap if model.can_overlap(len(self.rounds)) else Overlap.NONE
         self.timing.record_open(layout.member_ids, plan.task.length, model.is_statistic_round)
+        self.timing.interval_ends_at = self.scheduler.due_at
         self._sessions.record_plan(plan)
         self.subscriptions.record_plan(plan, now)
         round_.start_collection(assignments.keys(), now)
@@ -392,8 +393,10 @@ class JobCoordinator:
             pad_bytes,
             job_id=self.job_id,
         )
-        is_pipelined = self._overlap is not Overlap.NONE
-        sends = (Send([key], Open(plan, item, is_pipelined), self.job_id) for key, item in assignments.items())
+        is_pipelined, timeout_s = self._overlap is not Overlap.NONE, self.timing.straggler_timeout_s
+        sends = (
+            Send([key], Open(plan, item, is_pipelined, timeout_s), self.job_id) for key, item in assignments.items()
+        )
         return [RecordEvent(event), *sends]
 
     def _get_schedule(self, job: JobState) -> tuple[float, float | None]:

@@ -90,8 +90,8 @@ class Listing:
         listed_mask = convert_to_mask(participant_ids)
         return {holder_id for holder_id in holder_ids if not listed_mask & ~self._usable_masks[holder_id]}
 
-    def select_list(self, holder_ids: Collection[int], excluded_ids: Collection[int] = ()) -> bool:
-        """Set `participant_ids` to a safe list that `holder_ids` can unmask. Return False if none exists."""
+    def select_list(self, holder_ids: Collection[int], excluded_ids: Collection[int] = (), min_count: int = 0) -> bool:
+        """Set `participant_ids` to a safe list of `min_count` or more that `holder_ids` can unmask, or return False."""
         if len(holder_ids) < self._plan.confirmation_threshold:
             return False
         candidate_mask = self._uploader_mask & ~convert_to_mask(excluded_ids)
@@ -105,9 +105,10 @@ class Listing:
             self._plan.policy.min_participants,
             margin=self._plan.layout.spare_count,
         )
-        if selection is not None:
-            self.participant_ids, self._groups = selection
-        return selection is not None
+        if selection is None or len(selection[0]) < min_count:
+            return False
+        self.participant_ids, self._groups = selection
+        return True
 
     def compute_response_tags(self, sender_ids: Collection[int]) -> bytes:
         return self._coder.compute_response_tags(
