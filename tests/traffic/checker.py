@@ -1,5 +1,6 @@
 """Applies every check to a Recording."""
 
+from padsum.protocol.log import RoundSaved
 from tests.traffic import hospital_checks, key_checks, privacy_checks, round_checks, storage_checks
 from tests.traffic.transcript import Transcript
 from tests.traffic.verdict import Verdict
@@ -29,6 +30,8 @@ CHECKS = (
 
 def check_recording(recording, checks=CHECKS):
     transcript, verdict = Transcript(recording), Verdict()
+    job_kinds = {job_id: job.kind if job.has_data else "synthetic" for job_id, job in transcript.jobs.items()}
+    verdict.round_counts.update(job_kinds.get(entry.body.job_id) for entry in transcript.list_entries(RoundSaved))
     for check in checks:
         check(transcript, verdict)
     return verdict

@@ -166,6 +166,11 @@ def announce_before_majority_sync(recording, transcript):
     recording.sync_times = recording.sync_times | {entry.body.aggregate_digest: times}
 
 
+@plants("P3 synced before saved")
+def announce_without_syncing_the_log(recording, transcript):
+    recording.sync_times = recording.sync_times | {get_saved_entry(transcript).entry_hash: {}}
+
+
 @plants("P3 replica counts")
 @plants("P3 synced before saved")
 def save_without_majority_of_five(recording, transcript):

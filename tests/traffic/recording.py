@@ -75,7 +75,7 @@ class Recording:
     messages: list[Message] = field(default_factory=list)
     keys: list[Key] = field(default_factory=list)
     stored_models: list[StoredModel] = field(default_factory=list)
-    # By blob digest and coordinator: when both its content and its name were first durable.
+    # By blob digest or entry hash, and coordinator: when it was first durable. For a blob, that includes its name.
     sync_times: dict[bytes, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
     # By (round ID, hospital ID): what the benchmark's observer has recorded. Each must match its upload.
     updates: dict = field(default_factory=dict)
@@ -146,6 +146,10 @@ def _read_syncs(directory, recording):
     times = {Kind.CONTENT_SYNCED: {}, Kind.NAMES_SYNCED: {}}
     for path in sorted(directory.iterdir()):
         for time, kind, _, data in read_tap(path):
+            if kind == Kind.RECORD_SYNCED:
+                entry_hash = msgspec.msgpack.decode(data, type=_Record).entry.entry_hash
+                recording.sync_times[entry_hash].setdefault(directory.name, time)
+                continue
             for start in range(0, len(data), 32):
                 times[kind].setdefault(data[start : start + 32], time)
     content_times, name_times = times.values()

@@ -5,7 +5,7 @@ import itertools
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.aggregate import decode_aggregate
-from padsum.protocol.log import AggregatesPruned, JobChanged, JobScheduled, LogRecovered, RoundSaved
+from padsum.protocol.log import AggregatesPruned, JobChanged, JobScheduled, LogRecovered, RoundClosed, RoundSaved
 
 
 def check_replica_counts(transcript, verdict):
@@ -20,12 +20,16 @@ def check_replica_counts(transcript, verdict):
 
 
 def check_majority_syncs(transcript, verdict):
-    for shown_at, entry in transcript.list_shown_entries(RoundSaved):
-        times = transcript.recording.sync_times.get(entry.body.aggregate_digest, {})
-        names, counts = {name for name, time in times.items() if time <= shown_at}, transcript.get_replica_counts(entry)
-        has_majorities = all(2 * sum(f"coordinator-{key}" in names for key in range(count)) > count for count in counts)
-        message = f"round_id={entry.body.round_id} of replica_counts={counts} was announced after syncs at {names}"
-        verdict.expect("P3 synced before saved", has_majorities, message)
+    """This covers the list of a closed round too, whose pads the holders are about to remove."""
+    for shown_at, entry in transcript.list_shown_entries(RoundClosed | RoundSaved | JobChanged):
+        counts = transcript.get_replica_counts(entry)
+        blob_digests = [entry.body.aggregate_digest] if isinstance(entry.body, RoundSaved) else []
+        for digest in (entry.entry_hash, *blob_digests):
+            names = {name for name, time in transcript.recording.sync_times.get(digest, {}).items() if time <= shown_at}
+            is_synced = all(2 * sum(f"coordinator-{key}" in names for key in range(count)) > count for count in counts)
+            part = "aggregate" if digest in blob_digests else "entry"
+            message = f"index={entry.index}, replica_counts={counts}: announced with its {part} synced at {names}"
+            verdict.expect("P3 synced before saved", is_synced, message)
 
 
 def may_be_lost(transcript, shown_at, entry):

@@ -1,9 +1,9 @@
 """A benchmark node with a tap below padsum: `python -m tests.traffic.tap NOTICE_SOCKET BUNDLE`.
 
 At a hospital it records the plaintext of every TLS connection, each model that replaces a file, and the privacy cost
-of each update with the ledger's files at that time. At a coordinator it records which blobs an fsync has made
-durable. A record reaches the kernel before its data reaches a socket, so it survives SIGKILL. The records hold
-key bytes.
+of each update with the ledger's files at that time. At a coordinator it records which blobs and log entries an
+fsync has made durable. A record reaches the kernel before its data reaches a socket, so it survives SIGKILL. The
+records hold key bytes.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ import struct
 import sys
 import time
 from enum import IntEnum
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -44,6 +45,7 @@ class Kind(IntEnum):
     NAMES_SYNCED = 5  # The digests that name the files of a directory.
     LEDGER_CHANGED = 6  # The contents of LEDGER_PATHS, in MessagePack.
     UPDATE_NOISED = 7  # A COST.
+    RECORD_SYNCED = 8  # A frame of a log file, after its header.
 
 
 class Tap:
@@ -149,6 +151,24 @@ def tap_blob_syncs(tap):
     os.fsync, storage.write_verifiable_files = sync_descriptor, write_files_with_syncfs
 
 
+def tap_log_syncs(tap):
+    from padsum.replication.segments import split_frames  # It must bind the functions of `tap_blob_syncs`.
+
+    recorded_hashes = set()
+
+    def sync_descriptor(sync, descriptor):
+        path, frames = Path(os.readlink(alias := f"/proc/self/fd/{descriptor}")), ()
+        if path.parent.name == "log":
+            frames = list(map(bytes, split_frames(Path(alias).read_bytes())[1:]))
+        sync(descriptor)
+        for frame in frames:
+            if hash(frame) not in recorded_hashes:
+                tap.record(Kind.RECORD_SYNCED, frame)
+                recorded_hashes.add(hash(frame))
+
+    os.fsync, os.fdatasync = (partial(sync_descriptor, sync) for sync in (os.fsync, os.fdatasync))
+
+
 def inject_read_errors(data_directory, flag_path):
     """While `flag_path` exists, opening a file of `data_directory` for reading raises EIO. etcd is not affected."""
 
@@ -179,6 +199,7 @@ def main():
         tap_privacy_costs(tap, bundle_directory)
     elif bundle_directory.name.startswith("coordinator"):
         tap_blob_syncs(tap)
+        tap_log_syncs(tap)
     inject_read_errors(bundle_directory / "data", tap_directory.with_suffix(READ_ERROR_SUFFIX))
     from padsum.bench import entry  # Its imports bind the functions that are replaced above.
 

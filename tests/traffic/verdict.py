@@ -10,6 +10,7 @@ class Verdict:
 
     def __init__(self):
         self.counts = Counter()
+        self.round_counts = Counter()  # The saved ones, by kind of job.
         self.violations = defaultdict(list)
 
     def expect(self, check_name, is_true, message):
@@ -20,7 +21,7 @@ class Verdict:
         return bool(is_true)
 
     def format_text(self):
-        lines = []
+        lines = [f"saved rounds: {dict(self.round_counts)}"]
         for check_name, count in sorted(self.counts.items()):
             messages = self.violations.get(check_name, [])
             lines.append(f"{check_name:32} {count:9} checked" + f", {len(messages)} VIOLATED" * bool(messages))

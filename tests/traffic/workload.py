@@ -39,6 +39,12 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
     # A pad from a device takes at least 640 bytes, so the links would not sustain four rounds per second.
     has_devices = seed % 4 == 0
     fast_interval_s = 2 if has_devices else 0.25
+    # Large uploads are added in threads, and large blobs are staged. The links then need more key.
+    has_large_job = seed % 7 == 0 and not has_devices
+    slow_job = (
+        {"parameters": 1_200_000, "interval_s": 30} if has_large_job else {"parameters": 60_000, "interval_s": 12}
+    )
+    link_rate = 28_000 if has_large_job else 4000
 
     def draw_cohort(outsider_count):
         return sorted(generator.sample(range(hospital_count), hospital_count - outsider_count))
@@ -47,10 +53,10 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
     trunk = {
         "side_a": list(range(trunk_size)),
         "side_b": list(range(trunk_size, hospital_count)),
-        "bytes_per_s": 2500 * trunk_size * (hospital_count - trunk_size),
+        "bytes_per_s": 0.625 * link_rate * trunk_size * (hospital_count - trunk_size),
     }
     # Only links with their own capacity can be divided among further key servers.
-    shared_capacity = {"site_bytes_per_s": 3000 * hospital_count, "trunk": [trunk]} if seed % 5 else {}
+    shared_capacity = {"site_bytes_per_s": 0.75 * link_rate * hospital_count, "trunk": [trunk]} if seed % 5 else {}
     table = {
         "name": "traffic",
         "seed": seed,
@@ -65,7 +71,7 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         "rounds": {"timeout_s": 8, "max_active_jobs": 4 if seed % 3 == 0 else 128},
         "learning": {"lifetime_epsilon": 500},
         "key": {
-            "rate_bytes_per_s": 4000,
+            "rate_bytes_per_s": link_rate,
             "lifetime_s": 90 if has_devices else 30,
             "initial_age_s": 20,
             "standard_only": has_devices,
@@ -79,8 +85,13 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
                 "interval_s": fast_interval_s,
                 "hospital_ids": draw_cohort(outsider_count),
             },
-            {"name": "slow", "parameters": 60_000, "interval_s": 12, "hospital_ids": draw_cohort(outsider_count)},
-            {"name": "bulk", "parameters": 20_000, "interval_s": 0, "hospital_ids": draw_cohort(outsider_count // 2)},
+            {"name": "slow", **slow_job, "hospital_ids": draw_cohort(outsider_count)},
+            {
+                "name": "bulk",
+                "parameters": 20_000,
+                "interval_s": 1 if has_large_job else 0,
+                "hospital_ids": draw_cohort(outsider_count // 2),
+            },
             {"name": "roster", "parameters": 3000, "interval_s": 2},
         ],
         "fault": draw_faults(generator, duration_s),
