@@ -46,7 +46,14 @@ class JobSteps:
         if job := await self.draw_running_job():
             await self._run_job_command("job pause", job)
             await self._operator.back_up_and_prune()
-            await self._run_job_command("job resume", job)
+
+            async def is_resumed():
+                if not (await self._run_job_command("job resume", job)).returncode:
+                    return True
+                statuses = {item.job_id: item.status for item in await self._operator.list_jobs()}
+                return bool(statuses) and statuses.get(job.job_id) != "paused"
+
+            await self._operator.wait_until(is_resumed, "the job has resumed")
 
     async def _has_free_slot(self):
         return sum(job.is_unfinished for job in await self._operator.list_jobs()) < MAX_UNFINISHED_JOB_COUNT
