@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
@@ -16,6 +17,12 @@ Result = TypeVar("Result")
 MAX_DRAIN_S = 80.0
 # In a daemon: sets the process's deadline for its exit, given the time that it may still drain.
 exit_scheduler: ContextVar[Callable[[float], None]] = ContextVar("exit_scheduler", default=lambda drain_s: None)
+_arithmetic_executor = ThreadPoolExecutor(32, "arithmetic")
+
+
+async def run_arithmetic(compute: Callable[[], Result]) -> Result:
+    """Call `compute` in a thread. In the default executor, several large jobs would delay the fsyncs."""
+    return await asyncio.get_running_loop().run_in_executor(_arithmetic_executor, compute)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:

@@ -81,7 +81,7 @@ class Host:
 
 
 class Script:
-    """While `is_delayed(hospital_id, item)` holds, that message stays in transit. A commit has no hospital ID."""
+    """While `is_delayed(hospital_id, item)` holds, that message stays in transit. The leader's effects have no ID."""
 
     hospital_count, hub_count, policy, model_type = HOSPITAL_COUNT, HOSPITAL_COUNT, POLICY, TrainingModel
     encoder_type, load_model = Encoder, staticmethod(load_model)
@@ -219,7 +219,7 @@ class Script:
         self.now += TICK_S
         in_transit, self._in_transit = self._in_transit, deque()
         for hospital_id, item in in_transit:
-            if self.is_delayed(hospital_id, item.body if hospital_id is None else item):
+            if self.is_delayed(hospital_id, item.body if isinstance(item, leader_effects.Commit) else item):
                 self._in_transit.append((hospital_id, item))
             else:
                 self._deliver_item(hospital_id, item)
@@ -232,7 +232,7 @@ class Script:
                 case leader_effects.Send(hospital_ids, message):
                     message = messages.decode_coordinator_message(messages.encode_message(message))
                     self._in_transit += [(key, message) for key in hospital_ids if key in self.connected_ids]
-                case leader_effects.Commit():
+                case leader_effects.Commit() | leader_effects.Calculate():
                     self._in_transit.append((None, effect))
                 case leader_effects.DecodeSum(round_id):
                     effect.compute()
@@ -243,7 +243,9 @@ class Script:
                     self.events.append(event)
 
     def _deliver_item(self, hospital_id, item):
-        if hospital_id is None:
+        if isinstance(item, leader_effects.Calculate):
+            self.leader.handle_calculation(item, item.compute())
+        elif hospital_id is None:
             if isinstance(item.body, log.RoundClosed):
                 self.masked_sums[item.body.round_id] = item.blobs[0]
             self.leader.handle_commit(item, self._append_entry(item.body), self.now)

@@ -67,7 +67,7 @@ def _build_replacements(simulation):
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,
-        "datapath.aggregator.RoundUploads": create_faulty_uploads_type(timeline),
+        "datapath.rounds.RoundUploads": create_faulty_uploads_type(timeline),
         # Small parts, so that a connection can end within a blob.
         "datapath.blobs.PART_BYTES": 64,
         "datapath.resumption.PART_BYTES": 64,

@@ -159,7 +159,9 @@ def test_upload_at_two_aggregators_is_added_once(monkeypatch):
             handle_frame(aggregator, connection, frame)
             if aggregator is first and b"Upload" in frame[:16]:
                 upload = decode_hospital_message(frame)
-                assert second._add_upload(second._attachment, connection.hospital_id, upload)
+                results = []
+                second._attachment.rounds.add_upload(connection.hospital_id, upload, results.append)
+                assert results == [True]
                 uploads.append((connection.hospital_id, replace(upload, payload=b"")))
 
         def select_with_copies(select_list, summation, *arguments):

@@ -13,7 +13,9 @@ from padsum.datapath.aggregator import Aggregator
 from padsum.datapath.messages import StartRound
 from padsum.errors import PadsumError
 from padsum.heap import prepare_heap
+from padsum.protocol.calculations import Calculate
 from padsum.protocol.operators import compute_key_digest
+from padsum.tasks import run_arithmetic
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
 from padsum.transport.dialer import Dialer
 from padsum.transport.sessions import get_peer_expiry_times
@@ -34,9 +36,11 @@ class AggregatorService:
         self.aggregator = aggregator
         self._get_addresses = get_addresses
         self._large_frame_lock = asyncio.Lock()
+        self._due_calculations = asyncio.Queue[Calculate]()
 
     async def run(self, context: ssl.SSLContext) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_calculations(tasks))
             dialer = Dialer(context, connect, self._serve_coordinator, tasks)
             while True:
                 addresses = self._get_addresses()
@@ -72,10 +76,11 @@ class AggregatorService:
             while True:
                 frame = await connection.receive()
                 if len(frame) >= LARGE_FRAME_BYTES:
-                    # Uploads arrive together. Adding all in one iteration would delay this process's heartbeats.
+                    # Uploads arrive together. Decoding all in one iteration would delay this process's heartbeats.
                     async with self._large_frame_lock:
                         await asyncio.sleep(0.001)
                 self.aggregator.handle_frame(hospital, frame)
+                self._schedule_calculations()
                 del frame
         finally:
             self.aggregator.remove_connection(hospital)
@@ -89,6 +94,7 @@ class AggregatorService:
                     if isinstance(command, StartRound):
                         prepare_heap(command.plan.task.length)
                     self.aggregator.handle_command(uplink, command)
+                    self._schedule_calculations()
         except ConnectionClosedError:
             raise
         except PadsumError as error:
@@ -97,6 +103,18 @@ class AggregatorService:
         finally:
             link.abort("the link has ended")
             self.aggregator.remove_uplink(uplink)
+
+    def _schedule_calculations(self) -> None:
+        while self.aggregator.calculations:
+            self._due_calculations.put_nowait(self.aggregator.calculations.pop(0))
+
+    async def _run_calculations(self, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            tasks.create_task(self._await_calculation(await self._due_calculations.get()))
+
+    async def _await_calculation(self, calculation: Calculate) -> None:
+        calculation.finish(await run_arithmetic(calculation.compute))
+        self._schedule_calculations()
 
     async def _serve_coordinator(self, peer: Identity, connection: Connection) -> None:
         await self.serve_link(peer.node_id, open_aggregator_end(connection))

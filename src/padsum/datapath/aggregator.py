@@ -4,30 +4,28 @@ It relays the sessions to the coordinator that announces the highest term, adds 
 blobs. Its connections outlive a change of leader. It keeps nothing that a restart would miss.
 """
 
-import contextlib
 import itertools
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from padsum.datapath import messages
 from padsum.datapath.messages import BlobFrame, Link
+from padsum.datapath.rounds import AggregatorRounds
 from padsum.datapath.silence import LINK_TIMEOUT_S, SilenceMeter, get_silence_timeout
-from padsum.errors import PadsumError
-from padsum.masking.coder import RoundCoder
-from padsum.masking.layout import build_scheme
-from padsum.masking.scheme import Scheme
+from padsum.protocol.calculations import Calculate
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.manifests import verify_manifest
 from padsum.protocol.messages import (
     IDLE_BEACON_INTERVAL_S,
     ROUTE_TIMEOUT_S,
     Beacon,
     Heartbeat,
     Hello,
+    HospitalMessage,
     Probe,
     Refusal,
     RosterOffer,
@@ -36,16 +34,16 @@ from padsum.protocol.messages import (
     decode_hospital_message,
     encode_message,
 )
-from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import Upload, truncate_text
-from padsum.protocol.uploads import RoundUploads
 
 IDLE_TICK_S = 0.25
 SESSION_BEACON_INTERVAL_S = ROUTE_TIMEOUT_S / 3
 # Half-open connections and a second copy of a hospital need more than one.
 MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
+# While an upload is being added, its job's later messages may take this many times the frame limit.
+MAX_QUEUED_FRAME_COUNT = 4
 # A hospital probes each of its connections every 5 s. The leader decides when a session has timed out.
 PRESENCE_TIMEOUT_S = 12.0
 # A hospital whose connections keep breaking opens the next one within this time.
@@ -77,6 +75,14 @@ class HospitalChannel(Protocol):
 
 
 @dataclass(eq=False)
+class _QueuedMessages:
+    """A job's messages, with their sizes, that follow an upload which is being added."""
+
+    items: list[tuple[HospitalMessage, int]] = field(default_factory=list)
+    size_bytes: int = 0
+
+
+@dataclass(eq=False)
 class HospitalConnection:
     connection_id: int
     hospital_id: int
@@ -89,6 +95,8 @@ class HospitalConnection:
     route_names: Container[str] = ()
     refusal_count: int = 0
     beacon_due_at: float = 0.0
+    # By job ID. The leader attributes an upload to the data set that the hospital has last reported before it.
+    queued_messages: dict[str | None, _QueuedMessages] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -104,20 +112,13 @@ class Uplink:
 
 
 @dataclass
-class _Round:
-    plan: RoundPlan
-    scheme: Scheme
-    uploads: RoundUploads
-
-
-@dataclass
 class _Attachment:
     """What the aggregator holds for one leader."""
 
     uplink: Uplink
     term: int
+    rounds: AggregatorRounds
     configuration: messages.Configure = field(default_factory=lambda: messages.Configure(0, IDLE_TICK_S, False))
-    rounds: dict[int, _Round] = field(default_factory=dict)
     # By job ID and digest.
     blobs: dict[tuple[str, bytes], list[BlobFrame]] = field(default_factory=dict)
     # By job ID: the requests for the blob whose parts are arriving.
@@ -140,6 +141,8 @@ class Aggregator:
         self.connections: dict[int, HospitalConnection] = {}
         self.uplinks: list[Uplink] = []
         self.upload_count = 0
+        # The owner removes these after each input, and carries them out.
+        self.calculations: list[Calculate] = []
         # The largest upload of the jobs that have not ended. Processing one extends the silence timeouts.
         self.max_upload_bytes = 0
         self._get_roster = get_roster
@@ -206,6 +209,7 @@ class Aggregator:
 
     def remove_connection(self, connection: HospitalConnection) -> None:
         del self.connections[connection.connection_id]
+        connection.queued_messages.clear()
         self._connections_by_hospital[connection.hospital_id].remove(connection)
         if connection.has_session and self._attachment is not None:
             notice = messages.ConnectionClosed(connection.connection_id, connection.hospital_id)
@@ -234,18 +238,15 @@ class Aggregator:
             # A hospital may guess the term before the first beacon.
             if message.term == attachment.term:
                 connection.has_session = True
+                connection.queued_messages.clear()
                 notice = messages.SessionRequested(
                     *source, message, connection.certificate_expires_at, connection.key_digest
                 )
                 attachment.uplink.link.send(notice)
-        elif not connection.has_session or (isinstance(message, Heartbeat) and not message.is_receiving):
-            return
-        elif isinstance(message, Upload) and self._add_upload(attachment, connection.hospital_id, message):
-            attachment.uplink.link.send(messages.UploadAdded(*source, replace(message, payload=b"")))
-        else:
+        elif connection.has_session and (not isinstance(message, Heartbeat) or message.is_receiving):
             if isinstance(message, RouteReport):
                 connection.route_names = message.round_trips_s
-            attachment.uplink.link.send(messages.Received(*source, message), len(frame))
+            self._relay_message(attachment, connection, message, len(frame))
 
     def add_uplink(self, coordinator_id: int, link: Link[messages.Notice]) -> Uplink:
         self.uplinks.append(uplink := Uplink(coordinator_id, link))
@@ -296,7 +297,7 @@ class Aggregator:
                 session_count += 1
                 if silence_s:
                     traffic.silences_s[connection_id] = silence_s
-                if channel.is_receiving:
+                if channel.is_receiving or connection.queued_messages:
                     traffic.sending_ids.append(connection_id)
             elif silence_s >= IDLE_TIMEOUT_S:
                 channel.abort(f"no byte in {IDLE_TIMEOUT_S:g} s")
@@ -334,10 +335,11 @@ class Aggregator:
             if previous is not None:
                 for connection in self.connections.values():
                     connection.has_session = False
+                    connection.queued_messages.clear()
                 if uplink is not None and uplink.term == previous.term:
                     self._update_beacon()
             if uplink is not None and uplink.term is not None:
-                self._attachment = _Attachment(uplink, uplink.term)
+                self._attachment = _Attachment(uplink, uplink.term, AggregatorRounds(self.calculations.append))
                 uplink.link.send(messages.Attach(uplink.term))
         self._update_beacon()
 
@@ -378,17 +380,14 @@ class Aggregator:
                     attachment.blob_requests.pop(part.job_id, None)
             case messages.DropBlob(digest, job_id):
                 attachment.blobs.pop((job_id, digest), None)
-            case messages.StartRound(plan) if plan.round_id not in attachment.rounds:
-                scheme = build_scheme(plan.layout, plan.task, plan.policy)
-                uploads = RoundUploads(RoundCoder(scheme, plan.checksum_context))
-                attachment.rounds[plan.round_id] = _Round(plan, scheme, uploads)
+            case messages.StartRound(plan):
+                attachment.rounds.start_round(plan)
             case messages.GetPartialSum(round_id, sender_ids):
-                round_, encoded_sum = attachment.rounds.get(round_id), None
-                if round_ is not None and round_.uploads.sender_ids >= set(sender_ids):
-                    encoded_sum = round_.uploads.get_partial_sum(sender_ids)
-                attachment.uplink.link.send_separately(messages.PartialSum(round_id, sender_ids, encoded_sum), False)
+                attachment.rounds.compute_partial_sum(
+                    round_id, sender_ids, partial(self._send_partial_sum, attachment, command)
+                )
             case messages.EndRound(round_id):
-                attachment.rounds.pop(round_id, None)
+                attachment.rounds.end_round(round_id)
             case messages.Configure(upload_limit_bytes):
                 attachment.configuration, self.max_upload_bytes = command, upload_limit_bytes
                 self._upload_limit_bytes = max(self._upload_limit_bytes, upload_limit_bytes)
@@ -411,19 +410,49 @@ class Aggregator:
                 if part.offset >= request.offset:
                     channel.send(frame, stream=part.job_id)
 
-    def _add_upload(self, attachment: _Attachment, hospital_id: int, upload: Upload) -> bool:
-        """Return whether the leader has no use for the payload. It examines a faulty upload itself."""
-        if not attachment.configuration.adds_uploads or not upload.payload:
-            return False
-        if (round_ := attachment.rounds.get(upload.round_id)) is None:
-            return True
-        if upload.manifest.sender_id == hospital_id:
-            with contextlib.suppress(PadsumError):
-                verify_manifest(upload.manifest, round_.plan, round_.scheme)
-                is_added = round_.uploads.add_upload(upload)
-                self.upload_count += is_added
-                return is_added
-        return False
+    def _relay_message(
+        self, attachment: _Attachment, connection: HospitalConnection, message: HospitalMessage, size_bytes: int
+    ) -> None:
+        queues, source = connection.queued_messages, (connection.connection_id, connection.hospital_id)
+        if queues and (queue := queues.get(attachment.rounds.find_job_id(message))):
+            queue.items.append((message, size_bytes))
+            queue.size_bytes += size_bytes
+            if queue.size_bytes > (limit_bytes := MAX_QUEUED_FRAME_COUNT * self.get_frame_limit()):
+                connection.channel.abort(f"more than {limit_bytes} bytes follow an upload that is being added")
+        elif not (isinstance(message, Upload) and message.payload and attachment.configuration.adds_uploads):
+            attachment.uplink.link.send(messages.Received(*source, message), size_bytes)
+        elif message.round_id in attachment.rounds:
+            self._add_upload(attachment, connection, message, size_bytes)
+        else:
+            attachment.uplink.link.send(messages.UploadAdded(*source, replace(message, payload=b"")))
+
+    def _add_upload(
+        self, attachment: _Attachment, connection: HospitalConnection, upload: Upload, size_bytes: int
+    ) -> None:
+        """The leader examines a faulty upload itself. It learns nothing of one whose session ends meanwhile."""
+        job_id, source = attachment.rounds.find_job_id(upload), (connection.connection_id, connection.hospital_id)
+        queue = connection.queued_messages[job_id] = _QueuedMessages()
+
+        def finish(is_valid: bool) -> None:
+            self.upload_count += is_valid
+            if connection.queued_messages.get(job_id) is not queue:
+                return
+            del connection.queued_messages[job_id]
+            if is_valid:
+                attachment.uplink.link.send(messages.UploadAdded(*source, replace(upload, payload=b"")))
+            else:
+                attachment.uplink.link.send(messages.Received(*source, upload), size_bytes)
+            for item in queue.items:
+                self._relay_message(attachment, connection, *item)
+
+        attachment.rounds.add_upload(connection.hospital_id, upload, finish)
+
+    def _send_partial_sum(
+        self, attachment: _Attachment, request: messages.GetPartialSum, encoded_sum: bytes | None
+    ) -> None:
+        if attachment is self._attachment:
+            notice = messages.PartialSum(request.round_id, request.sender_ids, encoded_sum)
+            attachment.uplink.link.send_separately(notice, False)
 
     def _check_membership(self, connection: HospitalConnection, roster: SignedRoster) -> bool:
         if reason := roster.find_refusal(connection.hospital_id, connection.key_digest):

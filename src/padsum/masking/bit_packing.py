@@ -30,7 +30,7 @@ def pack_values(values: NDArray[np.integer[Any]], bit_width: int) -> bytes:
     parts = [(values >> 8 * index if index else values).astype(np.uint8).data for index in range(byte_count)]
     if bit_count:
         fields = np.zeros((8, -(-len(values) // 8)), np.uint8)
-        fields.reshape(-1)[: len(values)] = values >> 8 * byte_count if byte_count else values
+        np.right_shift(values, 8 * byte_count, out=fields.reshape(-1)[: len(values)], casting="unsafe")
         rows = np.zeros_like(fields[:bit_count])
         for index, field in enumerate(fields):
             row, shift = divmod(index * bit_count, 8)

@@ -276,11 +276,17 @@ class MaskedSum:
         self._combine_rows(np.add, range(row_count), self._coder.decode_rows(encoded_sum, row_count))
 
     def get_symbols(self) -> Segmented:
-        segments = self._scheme.segments
-        return [segment.field.convert_to_symbols(total) for segment, total in zip(segments, self._totals, strict=True)]
+        """Return the totals themselves, reduced. The next term changes them."""
+        for index in range(len(self._totals)):
+            self._reduce_total(index)
+        return self._totals
 
     def encode(self) -> bytes:
         return self._coder.encode_rows(self.get_symbols())
+
+    def _reduce_total(self, index: int) -> None:
+        self._scheme.segments[index].field.reduce_in_place(self._totals[index])
+        self._term_counts[index] = 1
 
     def _combine_rows(self, operation: np.ufunc, row_indexes: Sequence[int], matrices: Segmented) -> None:
         """Apply `operation` in place, to one run of consecutive `row_indexes` at a time."""
@@ -288,9 +294,9 @@ class MaskedSum:
         stops = [stop for stop in range(1, count + 1) if stop == count or row_indexes[stop] > row_indexes[stop - 1] + 1]
         for index, (total, rows) in enumerate(zip(self._totals, matrices, strict=True)):
             field = self._scheme.segments[index].field
+            if (self._term_counts[index] + 1) * field.prime > 2 ** (8 * total.itemsize - 1):
+                self._reduce_total(index)
             self._term_counts[index] += 1
-            if self._term_counts[index] * field.prime > 2 ** (8 * total.itemsize - 1):
-                total[:], self._term_counts[index] = field.convert_to_symbols(total), 2
             if rows.itemsize == total.itemsize:
                 rows = rows.view(total.dtype)  # NumPy would add unsigned to signed integers in a wider type.
             for start, stop in zip([0, *stops], stops, strict=False):

@@ -88,6 +88,14 @@ class Field:
         np.subtract(values, remainders, out=remainders)
         return remainders.astype(self.dtype)
 
+    def reduce_in_place(self, values: NDArray[np.signedinteger[Any]]) -> None:
+        """`values` is contiguous, and its type holds the prime. The temporary arrays have a bounded size."""
+        for start in range(0, values.size, BLOCK_ELEMENTS):
+            block = values.reshape(-1)[start : start + BLOCK_ELEMENTS]
+            multiples = block // self.prime
+            multiples *= self.prime
+            block -= multiples
+
     def reduce_floats(self, values: Floats) -> Floats:
         """Reduce integer-valued `values` in place. The rounded quotient of exact integers has the exact floor."""
         multiples = values / self.prime

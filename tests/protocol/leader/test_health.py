@@ -64,7 +64,7 @@ def observe_fault(health, hospital_id, now, is_fatal=False):
     observations = RoundObservations(
         len(HOSPITAL_IDS), PadSet(ALL_PADS), fatal_fault_ids={hospital_id} if is_fatal else set()
     )
-    observations.record_fault(hospital_id, "response", 9, ValueError("wrong symbols"))
+    observations.record_fault(hospital_id, "response", 9, "wrong symbols")
     return health.record_observations(observations, now)
 
 

@@ -1,7 +1,8 @@
 """The content of a closed round at the leader: confirmations, responses and the sum. It has no timers."""
 
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 
@@ -12,6 +13,7 @@ from padsum.masking.layout import get_pad_bytes, get_responder_ids
 from padsum.masking.scheme import Groups, Scheme
 from padsum.masking.task import IntegerVector
 from padsum.protocol.aggregate import MAGIC, encode_aggregate, verify_aggregate
+from padsum.protocol.calculations import CalculationQueue
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Commit
 from padsum.protocol.leader.health import RoundObservations
@@ -63,6 +65,7 @@ class Decoder:
         plan: RoundPlan,
         scheme: Scheme,
         observations: RoundObservations,
+        calculations: CalculationQueue,
         entry: Entry,
         masked_sum: bytes,
     ) -> None:
@@ -75,6 +78,7 @@ class Decoder:
         self._plan = plan
         self._scheme = scheme
         self._observations = observations
+        self._calculations = calculations
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
         self.confirmer_ids = plan.get_recording_ids(self.participant_ids).union(plan.layout.holder_ids)
@@ -91,6 +95,10 @@ class Decoder:
     @property
     def holder_ids(self) -> tuple[int, ...]:
         return self._plan.layout.holder_ids
+
+    @property
+    def is_verifying(self) -> bool:
+        return self._calculations.is_busy
 
     @property
     def has_most_responses(self) -> bool:
@@ -142,24 +150,26 @@ class Decoder:
         """A response with wrong symbols counts as absent, and its holder is named."""
         payloads, self._unverified_payloads = self._unverified_payloads, {}
         if payloads:
-            self._verify_payloads(payloads)
+            self._calculations.submit(partial(self._decode_payloads, payloads), self._add_responses)
 
-    def _verify_payloads(self, payloads: dict[int, bytes]) -> None:
+    def _decode_payloads(self, payloads: dict[int, bytes]) -> Mapping[int, Segmented | str]:
+        """Return by holder ID the symbols, or why they are wrong."""
         try:
-            responses = self._coder.decode_responses(payloads, self._closed_sum.response_tags)
+            return self._coder.decode_responses(payloads, self._closed_sum.response_tags)
         except (FieldError, TagError) as error:
-            for holder_id, payload in payloads.items():
-                if len(payloads) > 1:
-                    self._verify_payloads({holder_id: payload})
-                else:
-                    self._reject_response(holder_id, error)
-        else:
-            for holder_id, response in responses.items():
-                if not self.can_decode():
-                    self._responses[holder_id] = response
+            if len(payloads) == 1:
+                return dict.fromkeys(payloads, str(error))
+        return {key: self._decode_payloads({key: payload})[key] for key, payload in payloads.items()}
 
-    def _reject_response(self, holder_id: int, error: FieldError | TagError) -> None:
-        self._observations.record_fault(holder_id, "response", self._plan.round_id, error)
+    def _add_responses(self, responses: Mapping[int, Segmented | str]) -> None:
+        for holder_id, response in responses.items():
+            if isinstance(response, str):
+                self._reject_response(holder_id, response)
+            elif not self.can_decode():
+                self._responses[holder_id] = response
+
+    def _reject_response(self, holder_id: int, reason: str) -> None:
+        self._observations.record_fault(holder_id, "response", self._plan.round_id, reason)
         self._answered_ids.discard(holder_id)
         self._incomplete_ids.add(holder_id)
         if not self._scheme.can_unmask(self.participant_ids, self._responder_ids - self._incomplete_ids):

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from padsum.events import Event
+from padsum.protocol.calculations import Calculate
 from padsum.protocol.log import Body
 from padsum.protocol.messages import CoordinatorMessage
 
@@ -60,7 +61,8 @@ class RecordEvent:
     event: Event
 
 
-Effect = Send | Commit | Fence | FetchPartialSums | QuarantineAggregator | DecodeSum | RecordEvent
+# Answer a Calculate with `handle_calculation`.
+Effect = Send | Commit | Fence | FetchPartialSums | QuarantineAggregator | Calculate | DecodeSum | RecordEvent
 
 
 def set_job_id(effects: Iterable[Effect], job_id: str) -> list[Effect]:

@@ -52,8 +52,8 @@ class RoundObservations:
     is_sum_rejected: bool = False
     draw: Draw | None = None
 
-    def record_fault(self, hospital_id: int, message_name: str, round_id: int, error: Exception) -> None:
-        self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {error}"
+    def record_fault(self, hospital_id: int, message_name: str, round_id: int, reason: str) -> None:
+        self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {reason}"
 
 
 @dataclass

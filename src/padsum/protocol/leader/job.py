@@ -14,6 +14,7 @@ import msgspec
 from padsum.events import RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
 from padsum.masking.layout import get_pad_bytes
 from padsum.protocol.assignments import PlannedRound
+from padsum.protocol.calculations import CalculationQueue
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Commit, Effect, RecordEvent, Send
 from padsum.protocol.leader.ended_rounds import EndedRounds
@@ -416,7 +417,10 @@ class JobCoordinator:
         return round_.get_successor_time(self._overlap, len(self.subscriptions.cohort_ids))
 
     def _add_round(self, plan: RoundPlan, now: float) -> LeaderRound:
-        round_ = self.rounds[plan.round_id] = self._shared.rounds[plan.round_id] = LeaderRound(plan, self.timing, now)
+        round_ = LeaderRound(
+            plan, self.timing, CalculationQueue(plan.task.length, self._shared.calculations.append), now
+        )
+        self.rounds[plan.round_id] = self._shared.rounds[plan.round_id] = round_
         self._shared.round_job_ids[plan.round_id] = self.job_id
         return round_
 

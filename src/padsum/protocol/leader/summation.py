@@ -1,19 +1,21 @@
 """The payloads of an open round at the leader: which aggregator has each one, and the sum of the listed ones."""
 
 import math
-from collections.abc import Collection, Container
+from collections.abc import Callable, Collection, Container
+from functools import partial
 
 from padsum.masking.coder import MaskedSum
 from padsum.masking.errors import FieldError, TagError
 from padsum.masking.scheme import Scheme
+from padsum.protocol.calculations import CalculationQueue
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.leader.effects import Effect, FetchPartialSums, QuarantineAggregator, Send
+from padsum.protocol.leader.effects import Commit, Effect, FetchPartialSums, QuarantineAggregator, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.listing import Listing
 from padsum.protocol.manifests import verify_manifest
 from padsum.protocol.messages import ROUTE_TIMEOUT_S, Resend
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.round_messages import Upload
+from padsum.protocol.round_messages import Manifest, Upload
 from padsum.protocol.uploads import RoundUploads
 
 # How long the sender of a lost upload has to find another aggregator and begin to send it again.
@@ -29,11 +31,21 @@ class Summation(Listing):
     selected anew without it, which is safe because no list has been committed.
     """
 
-    def __init__(self, plan: RoundPlan, scheme: Scheme, observations: RoundObservations) -> None:
+    def __init__(
+        self, plan: RoundPlan, scheme: Scheme, observations: RoundObservations, calculations: CalculationQueue
+    ) -> None:
         super().__init__(plan, scheme, observations)
         self.deadline = math.inf
         self.is_released = False
+        # The senders whose payloads wait in `calculations`.
+        self.unverified_ids: set[int] = set()
+        self._calculations = calculations
+        # Only calculations use `_own_uploads`. `_own_ids` are the senders that they have added.
         self._own_uploads = RoundUploads(self._coder)
+        self._own_ids: set[int] = set()
+        self._is_merging = False
+        # The commit, or the senders of the wrong partial sums.
+        self._merge_result: Commit | list[SenderIds] | None = None
         self._sender_ids_by_aggregator: dict[int, set[int]] = {}
         # By the senders: the aggregator that is asked for their sum, and its answer.
         self._requests: dict[SenderIds, int] = {}
@@ -41,8 +53,13 @@ class Summation(Listing):
         self._lost_times: dict[int, float] = {}
         self._timeout_at = math.inf
 
-    def add_upload(self, hospital_id: int, upload: Upload, aggregator_id: int | None = None) -> bool:
-        """Add the first upload of a hospital. Return False if it has wrong symbols; the hospital remains a holder.
+    def has_upload(self, hospital_id: int) -> bool:
+        return hospital_id in self.manifests or hospital_id in self.unverified_ids
+
+    def add_upload(
+        self, hospital_id: int, upload: Upload, aggregator_id: int | None, handle_valid: Callable[[Manifest], None]
+    ) -> None:
+        """Add the first upload of a hospital. Unless it has wrong symbols, `handle_valid` is called, now or later.
 
         With `aggregator_id`, that aggregator has verified the payload and keeps it.
         """
@@ -50,15 +67,12 @@ class Summation(Listing):
         if manifest.sender_id != hospital_id:
             raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
         verify_manifest(manifest, self._plan, self._scheme)
-        if is_stored := self._store_payload(upload, aggregator_id):
-            self.add_manifest(manifest)
-        return is_stored
+        self._store_payload(upload, aggregator_id, handle_valid)
 
     def add_copy(self, hospital_id: int, upload: Upload, aggregator_id: int | None) -> None:
         """Note a repetition of a hospital's upload. Anything else is ignored."""
-        is_repetition = not self.is_released and self.manifests.get(hospital_id) == upload.manifest
-        if is_repetition and self._store_payload(upload, aggregator_id):
-            self._lost_times.pop(hospital_id, None)
+        if not self.is_released and self.manifests.get(hospital_id) == upload.manifest:
+            self._store_payload(upload, aggregator_id, self._handle_valid_copy)
 
     def add_partial_sum(
         self, aggregator_id: int, sender_ids: SenderIds, encoded_sum: bytes | None, now: float
@@ -93,9 +107,11 @@ class Summation(Listing):
 
         Raise ProtocolError if the round is lost. Half of the time until `expires_at` is left for unmasking.
         """
+        if self._is_merging:
+            return self._poll_merge(now)
         self.deadline = self._timeout_at = min(self._timeout_at, (now + expires_at) / 2)
         effects = self._await_lost_uploads(holder_ids, transferring_ids, now)
-        unassigned_ids = set(self.participant_ids).difference(self._own_uploads.sender_ids, *self._requests)
+        unassigned_ids = set(self.participant_ids).difference(self._own_ids, *self._requests)
         assignment = {}
         for aggregator_id, sender_ids in self._sender_ids_by_aggregator.items():
             if assigned_ids := tuple(sorted(unassigned_ids & sender_ids)):
@@ -105,7 +121,7 @@ class Summation(Listing):
             effects.append(FetchPartialSums(self._plan.round_id, assignment))
         if not unassigned_ids and len(self._partial_sums) == len(self._requests):
             self.deadline = math.inf
-            effects += self._close_round(now) if may_close else []
+            effects += self._start_merge(now) if may_close else []
         elif now >= self._timeout_at:
             raise ProtocolError(f"{len(self._requests) - len(self._partial_sums)} partial sums did not arrive in time")
         return effects
@@ -116,20 +132,39 @@ class Summation(Listing):
         self._own_uploads = RoundUploads(self._coder)  # Its pages are not allocated until they are written.
         self._sender_ids_by_aggregator, self._requests, self._partial_sums, self._lost_times = {}, {}, {}, {}
 
-    def _store_payload(self, upload: Upload, aggregator_id: int | None) -> bool:
-        sender_id = upload.manifest.sender_id
+    def _store_payload(
+        self, upload: Upload, aggregator_id: int | None, handle_valid: Callable[[Manifest], None]
+    ) -> None:
+        manifest, own_uploads = upload.manifest, self._own_uploads
+        sender_id = manifest.sender_id
+
+        def add_payload() -> bool | str:
+            try:
+                return own_uploads.add_upload(upload)
+            except (FieldError, TagError) as error:
+                return str(error)
+
+        def finish(result: bool | str) -> None:
+            self.unverified_ids.remove(sender_id)
+            if isinstance(result, str):
+                self._observations.record_fault(sender_id, "upload", self._plan.round_id, result)
+            elif result:
+                self._own_ids.add(sender_id)
+                handle_valid(manifest)
+
         if aggregator_id is not None:
             self._sender_ids_by_aggregator.setdefault(aggregator_id, set()).add(sender_id)
-            return True
-        try:
-            return self._own_uploads.add_upload(upload)
-        except (FieldError, TagError) as error:
-            self._observations.record_fault(sender_id, "upload", self._plan.round_id, error)
-            return False
+            handle_valid(manifest)
+        elif sender_id not in self.unverified_ids:
+            self.unverified_ids.add(sender_id)
+            self._calculations.submit(add_payload, finish)
+
+    def _handle_valid_copy(self, manifest: Manifest) -> None:
+        self._lost_times.pop(manifest.sender_id, None)
 
     def _request_uploads(self, sender_ids: set[int], now: float) -> list[Effect]:
         """Ask those of `sender_ids` whose uploads are nowhere to send them again."""
-        sources = self._own_uploads.sender_ids, *self._sender_ids_by_aggregator.values(), *self._partial_sums
+        sources = self._own_ids, *self._sender_ids_by_aggregator.values(), *self._partial_sums
         lost_ids = sorted(sender_ids.difference(self._lost_times, *sources))
         self._lost_times |= dict.fromkeys(lost_ids, now)
         return [Send(lost_ids, Resend(self._plan.round_id, needs_upload=True))] if lost_ids else []
@@ -142,7 +177,8 @@ class Summation(Listing):
         due_at = max(self._lost_times[key] for key in lost_ids) + RESEND_TIMEOUT_S
         if now < due_at:
             self.deadline = min(self.deadline, due_at)
-        if now < self._timeout_at and (now < due_at or any(key in transferring_ids for key in lost_ids)):
+        is_arriving = any(key in transferring_ids or key in self.unverified_ids for key in lost_ids)
+        if now < self._timeout_at and (now < due_at or is_arriving):
             return []
         if not self.select_list(holder_ids, list(self._lost_times)):
             raise ProtocolError(f"an aggregator has failed with the uploads of {len(lost_ids)} listed hospitals")
@@ -155,30 +191,48 @@ class Summation(Listing):
             self._partial_sums.pop(sender_ids, None)
         return self._request_uploads(set[int]().union(*groups), now)
 
-    def _close_round(self, now: float) -> list[Effect]:
-        """Return the commit, or what replaces the wrong partial sums. The leader's own sum is checked when decoded."""
-        own_ids = set(self.participant_ids).difference(*self._partial_sums)
-        sums = [*self._partial_sums.values(), *([self._own_uploads.get_partial_sum(own_ids)] if own_ids else ())]
+    def _start_merge(self, now: float) -> list[Effect]:
+        """Every listed upload is here, so the list and its partial sums stay as they are until the result."""
+
+        def finish(result: Commit | list[SenderIds]) -> None:
+            self._merge_result = result
+
+        self._is_merging = True
+        self._calculations.submit(partial(self._build_commit, dict(self._partial_sums), self._own_uploads), finish)
+        return self._poll_merge(now)
+
+    def _build_commit(
+        self, partial_sums: dict[SenderIds, bytes], own_uploads: RoundUploads
+    ) -> Commit | list[SenderIds]:
+        """Return the commit, or the senders of the wrong partial sums. The leader's own sum is checked when decoded."""
+        own_ids = set(self.participant_ids).difference(*partial_sums)
+        sums = [*partial_sums.values(), *([own_uploads.get_partial_sum(own_ids)] if own_ids else ())]
         response_tags = self.compute_response_tags(self.participant_ids)
-        masked_sum = self._merge_sums(sums) if self._partial_sums else sums[0]
+        masked_sum = self._merge_sums(sums) if partial_sums else sums[0]
         wrong_groups = []
-        if self._partial_sums and not self._coder.has_valid_tags(masked_sum, self.participant_ids, response_tags):
+        if partial_sums and not self._coder.has_valid_tags(masked_sum, self.participant_ids, response_tags):
             wrong_groups = [
                 sender_ids
-                for sender_ids, encoded_sum in self._partial_sums.items()
+                for sender_ids, encoded_sum in partial_sums.items()
                 if not self._coder.has_valid_tags(encoded_sum, sender_ids, self.compute_response_tags(sender_ids))
             ]
-        if not wrong_groups:
-            commit = self.build_closed_commit(masked_sum, response_tags)
+        return wrong_groups or self.build_closed_commit(masked_sum, response_tags)
+
+    def _poll_merge(self, now: float) -> list[Effect]:
+        """Return the commit, or what replaces the wrong partial sums, once either is known."""
+        if (result := self._merge_result) is None:
+            return []
+        self._is_merging, self._merge_result = False, None
+        if isinstance(result, Commit):
             self.release_payloads()
-            return [commit]
-        aggregator_ids = sorted({self._requests[sender_ids] for sender_ids in wrong_groups})
+            return [result]
+        aggregator_ids = sorted({self._requests[sender_ids] for sender_ids in result})
         reason = f"its partial sum of round_id={self._plan.round_id} is not that of the requested uploads"
         effects: list[Effect] = [QuarantineAggregator(aggregator_id, reason) for aggregator_id in aggregator_ids]
         for aggregator_id in aggregator_ids:
             effects += self.remove_aggregator(aggregator_id, now)
         self.deadline = now
-        return effects + self._discard_sums(wrong_groups, now)
+        return effects + self._discard_sums(result, now)
 
     def _merge_sums(self, encoded_sums: list[bytes]) -> bytes:
         """Return b"" if one of them is malformed."""
@@ -188,6 +242,4 @@ class Summation(Listing):
                 total.merge_partial_sum(encoded_sum)
         except FieldError:
             return b""
-        symbols = total.get_symbols()
-        del total
-        return self._coder.encode_rows(symbols)
+        return total.encode()

@@ -14,7 +14,8 @@ class ClosedRound:
     """The round is lost in any of three cases.
 
     It reaches `expires_at`, when the holders destroy their pads. No awaited holder has answered, reconnected or had a
-    message in transit for `idle_timeout_s`. The reachable holders have been too few for `reconnect_timeout_s`.
+    message in transit or under verification for `idle_timeout_s`. The reachable holders have been too few for
+    `reconnect_timeout_s`.
 
     `idle_timeout_s` is an upper bound. Once most responses are in, their duration replaces it, but a round is always
     awaited for as long as its key takes to replace.
@@ -71,7 +72,8 @@ class ClosedRound:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
         timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
         previous_ids, self._awaited_ids = self._awaited_ids, unanswered_ids & self._connected_ids
-        if self._awaited_ids != previous_ids or not timing.traffic.transferring_ids.isdisjoint(self._awaited_ids):
+        is_transferring = not timing.traffic.transferring_ids.isdisjoint(self._awaited_ids)
+        if self._awaited_ids != previous_ids or is_transferring or self.decoder.is_verifying:
             self._progressed_at = now
         if self.decoder.has_most_responses:
             self.limit_idle_timeout(OVERDUE_FACTOR * (now - self._closed_at))
