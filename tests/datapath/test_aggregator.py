@@ -44,6 +44,7 @@ def large_round(monkeypatch):
     relay.link.link.send(messages.StartRound(plan))
     aggregator, [connection] = relay.aggregator, relay.aggregator.connections.values()
     link = aggregator.uplinks[0].link
+    link.received_bytes = 0
     link.send = link.send_separately = lambda notice, *_: notices.append(notice)
 
     def run_calculations():

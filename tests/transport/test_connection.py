@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from padsum.transport.connection import (
+    MAX_BURST_BYTES,
     MAX_QUEUED_FRAME_COUNT,
     MAX_UNSENT_BYTES,
     Connection,
@@ -129,3 +130,16 @@ def test_large_frame_waits_for_the_transport_and_keeps_its_order(method_name):
     for call in transport.writelines.call_args_list:
         receiver.receive_data(b"".join(call.args[0]))
     assert list(receiver.frames) == frames
+
+
+@pytest.mark.parametrize("frame_count", [1, 6 * MAX_BURST_BYTES // CHUNK_BYTES])
+async def test_peer_that_never_pauses_the_writer_does_not_block_the_event_loop(frame_count):
+    (connection, transport), parser = open_connection(), FrameParser(lambda: 2**30)
+    transport.writelines.side_effect = lambda parts: parser.receive_data(b"".join(parts))
+    frames = [bytes([index]) * (3 * MAX_BURST_BYTES // frame_count) for index in range(frame_count)]
+    for frame in frames:
+        connection.send(frame)
+    assert parser.received_bytes < MAX_BURST_BYTES + 2 * CHUNK_BYTES
+    for _ in range(4):
+        await asyncio.sleep(0)
+    assert list(parser.frames) == frames

@@ -28,6 +28,8 @@ MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 # TLS makes a record of each part of a write. Up to this size, joining the parts costs less than a second record.
 MAX_JOINED_BYTES = 2**14
+# After this many bytes, writing continues in the event loop's next iteration. A fast peer never pauses it.
+MAX_BURST_BYTES = 2**21
 CONNECT_TIMEOUT_S = 10.0
 SILENCE_CHECK_COUNT = 6
 # Some builds of Python for Linux lack the constant.
@@ -85,6 +87,7 @@ class Connection(asyncio.Protocol):
         self._readable = asyncio.Event()
         self._is_reading_paused = False
         self._is_writing_paused = False
+        self._burst_bytes = 0
         self._max_frame_bytes = 0
         self._peer_certificate = b""
         self._tls_socket: socket.socket | None = None
@@ -101,6 +104,10 @@ class Connection(asyncio.Protocol):
     @property
     def has_backlog(self) -> bool:
         return self._queue.unsent_bytes > 0
+
+    @property
+    def _can_write(self) -> bool:
+        return not self._is_writing_paused and self._burst_bytes < MAX_BURST_BYTES
 
     def get_peer_certificate(self) -> bytes:
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
@@ -119,7 +126,7 @@ class Connection(asyncio.Protocol):
         if self._queue.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
             self.abort(f"more than {limit_bytes} bytes are unsent")
             return
-        if not (self._queue.has_frames or self._is_writing_paused or check) and len(frame) <= CHUNK_BYTES:
+        if self._can_write and not (self._queue.has_frames or check) and len(frame) <= CHUNK_BYTES:
             self._write_record(build_record(RecordKind.FRAME, 0, frame))
             return
         self.allow_backlog(len(frame))
@@ -202,7 +209,7 @@ class Connection(asyncio.Protocol):
             self._transport.pause_reading()
 
     def _write_records(self, *, ignores_pause: bool = False) -> None:
-        while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
+        while (ignores_pause or self._can_write) and not self._transport.is_closing():
             if (record := self._queue.pop_record()) is None:
                 return
             self._write_record(record)
@@ -214,6 +221,13 @@ class Connection(asyncio.Protocol):
             self._transport.write(header + payload)
         else:
             self._transport.writelines(record)
+        self._burst_bytes += len(payload)
+        if self._burst_bytes >= MAX_BURST_BYTES > self._burst_bytes - len(payload):
+            asyncio.get_running_loop().call_soon(self._start_burst)
+
+    def _start_burst(self) -> None:
+        self._burst_bytes = 0
+        self._write_records()
 
     def _refuse_frame(self, reason: str) -> None:
         logger.warning("closing a connection: %s", reason)

@@ -73,7 +73,5 @@ def test_wrong_payload_is_attributed_to_its_sender(script, message_type):
         return replace(message, payload=bytes(len(message.payload))) if is_wrong else message
 
     script.alter_message = alter_message
-    script.run_until(lambda: script.job_coordinator.round)
-    observations = script.job_coordinator.round.observations
     assert (0 in get_first_saved_round(script).participant_ids) == (message_type is Response)
-    assert observations.faults.keys() == {0}
+    assert script.leader.health.hospital_penalties.keys() == {0}

@@ -6,6 +6,7 @@ import pytest
 
 from padsum.events import HospitalSuspended
 from padsum.masking.task import Task
+from padsum.masking.width import measure_magnitudes
 from padsum.protocol import log
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import Status
@@ -166,7 +167,7 @@ def test_paced_round_is_previewed_in_its_own_field_while_the_hospitals_compute()
     script = Script(interval_s=180.0)
     script.run_until(lambda: script.state.saved_round_count == 1)
     widths, task = WidthController(), Task("training", 150_000, 127)
-    widths.record_sum(task, np.ones(task.length, np.int64), HOSPITAL_COUNT)
+    widths.record_sum(task, measure_magnitudes(np.ones(task.length, np.int64)), HOSPITAL_COUNT)
     # The scripted model has too few values for its field to affect the size of a pad.
     script.job_coordinator.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
     script.run_for(10)

@@ -9,7 +9,7 @@ from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.segments import choose_vector_format
 from padsum.masking.syndromes import count_blocks
 from padsum.masking.task import Task, Width
-from padsum.masking.width import narrow_for_deviation
+from padsum.masking.width import measure_magnitudes, narrow_for_deviation
 from padsum.protocol.leader.widths import WidthController
 
 TASK = Task("training", 40_000, 127)
@@ -27,7 +27,7 @@ def run_round(controller, total, participant_count=36, task=TASK, noise_deviatio
     if np.bincount(wrapped_blocks, minlength=1).max() > wrap_capacity:
         controller.record_overflow(task)
         return None
-    controller.record_sum(task, total, participant_count)
+    controller.record_sum(task, measure_magnitudes(total), participant_count)
     return compute_key_bits(task, participant_count + 3)
 
 

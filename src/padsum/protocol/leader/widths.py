@@ -7,12 +7,11 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from padsum.masking.task import IntegerVector, Task
+from padsum.masking.task import Task
 from padsum.masking.width import (
     WRAP_CAPACITIES,
     Magnitudes,
     compute_normal_magnitudes,
-    measure_magnitudes,
     narrow_for_magnitudes,
 )
 from padsum.scheduling.availability import SAMPLE_COUNT
@@ -90,10 +89,10 @@ class WidthController:
             self._last_choice = arguments, narrow_for_magnitudes(task, magnitudes, max_abs_sum, min_prime)
         return self._last_choice[1]
 
-    def record_sum(self, task: Task, total: IntegerVector, participant_count: int) -> None:
+    def record_sum(self, task: Task, magnitudes: Magnitudes, participant_count: int) -> None:
         """Record the exact sum of a round whose plan had `task`."""
         history = self._touch_history(task)
-        history.sums.append((participant_count, measure_magnitudes(total)))
+        history.sums.append((participant_count, magnitudes))
         history.overflow_factor = 1.0
         if task.width is msgspec.UNSET:
             history.remaining_wide_rounds = max(history.remaining_wide_rounds - 1, 0)
