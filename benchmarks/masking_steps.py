@@ -53,8 +53,7 @@ def run_round(scheme, hospital_ids, deviation, generator, durations_s):
         pads, _ = convert_pads("holder", [(key, holder_id) for key in scheme.get_sender_ids(holder_id, skips)])
         arguments = holder_id, hospital_ids, list(zip(*pads, strict=True)), retained[holder_id]
         payload = time_call("holder: respond", coder.compute_response, *arguments)
-        arguments = holder_id, payload, response_tags
-        responses[holder_id] = time_call("leader: verify a response", coder.decode_response, *arguments)
+        responses |= time_call("leader: verify a response", coder.decode_responses, {holder_id: payload}, response_tags)
     total, checksums = time_call("leader: decode", coder.decode_sum, encoded_sum, hospital_ids, responses)
     aggregate = time_call("leader: encode the aggregate", encode_aggregate, total, coder.context, checksums)
     time_call("leader: measure the range", measure_magnitudes, total)

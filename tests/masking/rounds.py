@@ -43,7 +43,7 @@ class MaskedRound:
         self._scheme.check_participants(listed_skips, find_groups(self._scheme, listed_skips))
         response_tags = self.compute_response_tags(participant_ids)
         responses = {
-            key: self.coder.decode_response(key, self.compute_response(key, participant_ids), response_tags)
+            key: self.coder.decode_responses({key: self.compute_response(key, participant_ids)}, response_tags)[key]
             for key in responder_ids
         }
         return self.coder.decode_sum(self.masked_sum.encode(), participant_ids, responses)[0]

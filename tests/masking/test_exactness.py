@@ -175,7 +175,7 @@ def test_any_wrong_byte_of_a_response_is_found_without_other_responses(scheme_na
     other_responses = [round_.compute_response(2, participant_ids), round_.compute_response(1, range(17))]
     for payload in list_corruptions(round_.compute_response(1, participant_ids)) + other_responses:
         with pytest.raises((TagError, FieldError)):
-            round_.coder.decode_response(1, payload, response_tags)
+            round_.coder.decode_responses({1: payload}, response_tags)
         with pytest.raises((TagError, FieldError)):
             round_.coder.decode_responses({2: other_responses[0], 1: payload}, response_tags)
 

@@ -20,11 +20,12 @@ from padsum.operations.enrolment import create_request
 from padsum.operations.membership import UnknownMemberError
 from padsum.operations.provision import provision_federation
 from padsum.operations.reconciliation import reconcile_rosters
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import compute_key_digest, is_read_only, verify_operator_signature
 from padsum.protocol.roster import check_successor, verify_roster
 from padsum.transport.pem import read_certificate
+from padsum.transport.tls import Identity
 
 CHANGES = {
     "add": lambda authority: membership.add_hospital(authority, HospitalSpec()),
@@ -33,7 +34,7 @@ CHANGES = {
     "remove": lambda authority: membership.remove_member(authority, "7"),
     "revoke": lambda authority: membership.remove_member(authority, "key-server-0"),
     "replace-key": lambda authority: membership.replace_key(authority, "hospital-3"),
-    "move": lambda authority: move_coordinator(authority, 0, Address("127.0.0.1", 9000)),
+    "move": lambda authority: move_server(authority, Identity("coordinator", "0"), Address("127.0.0.1", 9000)),
 }
 # Repeated by another copy, these certify another key for the same name.
 KEY_CHANGE_NAMES = ("add", "add-aggregator", "add-operator", "replace-key")
@@ -244,10 +245,10 @@ def test_restored_copy_revokes_an_operator_whose_key_an_earlier_release_has_repl
 def test_restored_copy_writes_no_address_that_another_copy_has_changed(latest, restored):
     addresses = {key: Address("127.0.0.8", 7000 + 10 * key) for key in (0, 1)}
     for key, address in addresses.items():
-        move_coordinator(latest, key, address)
+        move_server(latest, Identity("coordinator", str(key)), address)
     reconcile_rosters(restored, [latest.read_roster()] * 3)
     with pytest.raises(ConfigError, match=r"has moved coordinator-0.* 0 127.0.0.8:7000"):
-        move_coordinator(restored, 2, Address("127.0.0.9", 7100))
+        move_server(restored, Identity("coordinator", "2"), Address("127.0.0.9", 7100))
     with pytest.raises(ConfigError, match="has moved coordinator-1"):
         membership.replace_key(restored, "coordinator-1")
     with pytest.raises(ConfigError, match="has moved coordinator-1"):
@@ -255,7 +256,7 @@ def test_restored_copy_writes_no_address_that_another_copy_has_changed(latest, r
     assert not renewal.get_renewed_path(restored, "coordinator-1").exists()
 
     for key, address in (addresses := addresses | {2: Address("127.0.0.9", 7100)}).items():
-        move_coordinator(restored, key, address)
+        move_server(restored, Identity("coordinator", str(key)), address)
 
     peers = load_coordinator_config(restored.directory.parent / "coordinator-2").peers
     assert {peer.coordinator_id: peer.address for peer in peers} == addresses
@@ -309,7 +310,7 @@ def test_move_keeps_a_change_made_after_the_authority_was_loaded(latest, is_aggr
     if is_aggregator:
         membership.add_aggregator(other, AggregatorSpec(address=address))
     else:
-        move_coordinator(other, 1, address)
+        move_server(other, Identity("coordinator", "1"), address)
 
     CHANGES["move"](latest)
 

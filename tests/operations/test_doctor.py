@@ -18,7 +18,8 @@ from padsum.operations import certificates, doctor, renewal
 from padsum.operations.authority import load_authority
 from padsum.operations.membership import remove_member
 from padsum.operations.provision import provision_federation
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
+from padsum.transport.tls import Identity
 
 
 @pytest.fixture
@@ -87,6 +88,6 @@ def test_renewal_from_before_a_move_is_refused(config, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(certificates, "BACKDATING", 2 * certificates.BACKDATING)
         renewal.renew_certificates(authority := load_authority(tmp_path), [config.name])
-    move_coordinator(authority, 0, Address("127.0.0.8", 7000))
+    move_server(authority, Identity("coordinator", "0"), Address("127.0.0.8", 7000))
     with pytest.raises(PadsumError, match="older than the installed"):
         renewal.install_certificates(config, renewal.get_renewed_path(authority, config.name))

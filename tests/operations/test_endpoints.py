@@ -12,9 +12,10 @@ from padsum.errors import ConfigError
 from padsum.operations.authority import load_authority
 from padsum.operations.doctor import check_bundle
 from padsum.operations.provision import provision_federation
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import verify_roster
+from padsum.transport.tls import Identity
 from tests.support.cluster import run_padsum
 
 TABLE = {
@@ -87,7 +88,7 @@ def test_hospital_follows_a_moved_coordinator_without_an_edit(directory, has_end
             authority.sign_roster(transaction, replace(read_roster(directory), endpoints=()))
     config = load_hospital_config(directory / "hospital-0")
     for host in ("first.example.org", "second.example.org", "coordinator-1.example.org"):
-        move_coordinator(load_authority(directory), 1, Address(host, 7400))
+        move_server(load_authority(directory), Identity("coordinator", "1"), Address(host, 7400))
         assert load_hospital_config(directory / "hospital-0") == config
         expected_addresses = config.coordinator_addresses | {1: Address(host, 7400)}
         assert get_coordinator_addresses(config, read_roster(directory)) == expected_addresses

@@ -14,9 +14,10 @@ from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.joining import join_federation
 from padsum.operations.provision import provision_federation
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
 from padsum.operations.transaction import complete_transaction
 from padsum.storage import write_durably
+from padsum.transport.tls import Identity
 from tests.support.interruptions import iterate_interruptions, read_tree
 
 
@@ -62,7 +63,7 @@ COMMANDS = {
     "revoke": lambda authority: membership.remove_member(authority, "key-server-0"),
     "replace-key": lambda authority: membership.replace_key(authority, "coordinator-0"),
     "renew": renew_coordinator,
-    "move": lambda authority: move_coordinator(authority, 0, Address("127.0.0.1", 9000)),
+    "move": lambda authority: move_server(authority, Identity("coordinator", "0"), Address("127.0.0.1", 9000)),
 }
 
 

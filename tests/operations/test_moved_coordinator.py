@@ -18,7 +18,8 @@ from padsum.operations.renewal import (
     list_credentials,
     renew_certificates,
 )
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
+from padsum.transport.tls import Identity
 
 
 def provision_enrolled_coordinators(tmp_path):
@@ -57,7 +58,7 @@ def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_sett
         path = site / "node.toml"
         path.write_text(path.read_text().replace("interval_s = 180.0", "interval_s = 60.0").replace(":7403", ":8403"))
 
-    move_coordinator(load_authority(directory), 2, Address("new.example.org", 7500))
+    move_server(load_authority(directory), Identity("coordinator", "2"), Address("new.example.org", 7500))
     for key, site in enumerate(sites):
         config = join_federation(site, directory / f"coordinator-{key}")
         expected = load_coordinator_config(directory / f"coordinator-{key}")

@@ -17,8 +17,9 @@ from padsum.operations.lost_authority import restore_federation
 from padsum.operations.provision import provision_federation
 from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.renewal import check_credentials, renew_certificates
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
 from padsum.protocol.roster import find_conflict
+from padsum.transport.tls import Identity
 from tests.support.cluster import run_padsum
 
 
@@ -106,7 +107,7 @@ def test_old_copy_of_the_authority_continues_with_five(directory, tmp_path, has_
     reconcile_rosters(restored, [latest.read_roster()] * 5)
 
     assert restored.read_roster().roster.coordinators == latest.read_roster().roster.coordinators
-    move_coordinator(restored, 0, Address("127.0.0.9", 7000))
+    move_server(restored, Identity("coordinator", "0"), Address("127.0.0.9", 7000))
     assert membership.replace_key(restored, "coordinator-3").listen_address == Address("127.0.0.8", 7000)
     shrink(restored)
     assert len(restored.read_roster().roster.coordinators) == 3

@@ -7,11 +7,12 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.operations.authority import load_authority
 from padsum.operations.provision import provision_federation
-from padsum.operations.replacement import move_coordinator
+from padsum.operations.replacement import move_server
 from padsum.replication.environment import Environment
 from padsum.replication.locations import LocationTable
 from padsum.replication.messages import Heartbeat, ReplicaStatus, Report
 from padsum.replication.peers import PeerSet
+from padsum.transport.tls import Identity
 
 NEW_ADDRESS = Address("127.0.0.8", 7000)
 
@@ -21,7 +22,7 @@ def configs(tmp_path):
     """Those of coordinators 0 to 2, and that of the new machine of 2."""
     provision_federation(Federation(hospital_count=11), tmp_path)
     configs = [load_coordinator_config(tmp_path / f"coordinator-{key}") for key in range(3)]
-    move_coordinator(load_authority(tmp_path), 2, NEW_ADDRESS)
+    move_server(load_authority(tmp_path), Identity("coordinator", "2"), NEW_ADDRESS)
     return [*configs, load_coordinator_config(tmp_path / "coordinator-2")]
 
 

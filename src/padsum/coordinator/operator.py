@@ -72,7 +72,7 @@ ReadRequest = (
     | requests.GetLogSummary
     | requests.QueryRemainingLog
     | requests.GetLatestRoster
-    | requests.LeaderQuery
+    | requests.ArchiveQuery
     | maintenance_requests.GetReplicationStatus
     | maintenance_requests.GetLogPosition
     | maintenance_requests.RecordBackup
@@ -299,8 +299,6 @@ class OperatorService:
         self, term: LeaderTerm, request: requests.LeaderRequest, is_awaited: Callable[[], bool]
     ) -> object:
         match request:
-            case requests.GetBudgetReports():
-                return term.leader.sessions.budgets
             case requests.GetModel(None, number) if served := await _find_served_model(term, number):
                 job, model = served[0], await term.load_whole_model(served[1].job_id) or served[1]
                 round_id = job.version.round_id if number is None else job.saved_round_id

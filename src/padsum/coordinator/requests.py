@@ -91,10 +91,6 @@ class GetLatestRoster(BaseRequest, frozen=True):
     """Any coordinator replies with the latest SignedRoster that it has seen."""
 
 
-class GetBudgetReports(BaseRequest, frozen=True):
-    """Replies with the BudgetReport of each connected hospital, by hospital ID."""
-
-
 class ListJobs(BaseRequest, frozen=True):
     """Replies with a JobInfo for every job, the oldest first."""
 
@@ -153,10 +149,9 @@ class ChangeRoster(BaseRequest, frozen=True):
 
 
 ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
-LeaderQuery = ArchiveQuery | GetBudgetReports
 # The reply is a list of warnings.
 JobChange = UpdateJob | SetJobStatus | ScheduleJob
-LeaderRequest = LeaderQuery | ReserveJobNumber | StartJob | JobChange | ChangeRoster
+LeaderRequest = ArchiveQuery | ReserveJobNumber | StartJob | JobChange | ChangeRoster
 
 
 class QueryRemainingLog(BaseRequest, frozen=True):

@@ -154,12 +154,8 @@ class RoundCoder:
                     return False
         return True
 
-    def decode_response(self, holder_id: int, payload: bytes, response_tags: bytes) -> Segmented:
-        """Return the response's symbols. Raise FieldError or TagError if they are malformed or wrong."""
-        return self.decode_responses({holder_id: payload}, response_tags)[holder_id]
-
     def decode_responses(self, payloads: Mapping[int, bytes], response_tags: bytes) -> dict[int, Segmented]:
-        """Like `decode_response` for each, at little more than the cost of one. It raises if any of them would."""
+        """Return the symbols by holder ID. Raise FieldError or TagError if one response is malformed or wrong."""
         for payload in payloads.values():
             self._check_size(payload, 1)
         matrices = self._split_segments(np.frombuffer(b"".join(payloads.values()), np.uint8), len(payloads), 1)

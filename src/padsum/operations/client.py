@@ -28,7 +28,6 @@ from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobSchedule, JobStatus
-from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.replication.errors import DiskStalledError
 from padsum.replication.machine.ordering import select_source
@@ -285,7 +284,7 @@ class OperatorClient:
                     client = self.coordinators[leader.coordinator_id]
                     # A query's reply grows with the model, a change of the job waits for the active round, and a
                     # prune may have to index the log first.
-                    is_long = isinstance(request, requests.LeaderQuery | JobRequest | PruneAggregates)
+                    is_long = isinstance(request, requests.ArchiveQuery | JobRequest | PruneAggregates)
                     return await (client.transfer if is_long else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
             except UnverifiedLogError:
                 raise
@@ -358,9 +357,6 @@ class OperatorClient:
 
     async def get_roster(self, entry_index: int | None = None) -> Roster:
         return await self._query_log(requests.GetRoster(entry_index), Roster)
-
-    async def get_budget_reports(self) -> dict[int, BudgetReport]:
-        return await self.call_leader(requests.GetBudgetReports(), dict[int, BudgetReport])
 
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self._query_log(requests.ListJobs(), list[requests.JobInfo])

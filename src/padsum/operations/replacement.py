@@ -27,10 +27,6 @@ from padsum.operations.ports import PortAllocator
 from padsum.transport.tls import Identity
 
 
-def move_coordinator(authority: Authority, coordinator_id: int, address: Address) -> NodeConfig:
-    return move_server(authority, Identity("coordinator", str(coordinator_id)), address)
-
-
 def move_server(authority: Authority, identity: Identity, address: Address) -> NodeConfig:
     """Sign a roster with the new address, and update the bundles beside the authority. A repetition changes nothing."""
     with authority.open_transaction() as transaction, PortAllocator() as port_allocator:
