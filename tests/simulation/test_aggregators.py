@@ -164,13 +164,13 @@ def test_upload_at_two_aggregators_is_added_once(monkeypatch):
                 assert results == [True]
                 uploads.append((connection.hospital_id, replace(upload, payload=b"")))
 
-        def select_with_copies(select_list, summation, *arguments):
+        def select_with_copies(select_list, summation, *arguments, **options):
             [leader] = [machine for machine in simulation.coordinators if machine.term]
             attachments = leader.term.dispatcher._attachments
             [second_id] = [item.aggregator_id for key, item in attachments.items() if key.name == "aggregator-1"]
             while uploads:
                 summation.add_copy(*uploads.pop(), second_id)
-            return select_list(summation, *arguments)
+            return select_list(summation, *arguments, **options)
 
         uploads = []
         with monkeypatch.context() as patch:
