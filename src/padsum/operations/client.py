@@ -42,6 +42,8 @@ from padsum.transport.sessions import apply_roster
 from padsum.transport.tls import Identity, create_client_context
 
 STATUS_TIMEOUT_S = 3.0
+# For a leader that its followers name, but whose status has missed STATUS_TIMEOUT_S.
+BUSY_LEADER_TIMEOUT_S = 8.0
 LEADER_TIMEOUT_S = 15.0
 GENERATION_TIMEOUT_S = 60.0
 # Hospitals that start together with the coordinators load their data sets before they connect.
@@ -203,11 +205,15 @@ class OperatorClient:
 
     async def get_status(self, *, include_links: bool = False, job_id: str | None = None) -> FederationStatus:
         """Return the leader's status, or else that of the most advanced coordinator that answers."""
-        statuses = await self.call_all(
-            requests.GetStatus(include_links, job_id),
-            FederationStatus,
-            lambda status: status.is_leader and not status.replication.waiting_for,
-        )
+        for timeout_s in (STATUS_TIMEOUT_S, BUSY_LEADER_TIMEOUT_S):
+            statuses = await self.call_all(
+                requests.GetStatus(include_links, job_id),
+                FederationStatus,
+                lambda status: status.is_leader and not status.replication.waiting_for,
+                timeout_s,
+            )
+            if all(status.replication.leader_id in (None, *statuses) for status in statuses.values()):
+                break
         return max(statuses.values(), key=lambda status: (status.is_leader, status.replication.commit_index))
 
     async def get_replica_statuses(self) -> ReplicaStatuses:
