@@ -70,6 +70,19 @@ def test_drain_of_all_jobs_stops_a_fast_job_only_after_the_slow_round():
     script.run_until(lambda: script.leader.is_idle, timeout_s=2)
 
 
+@pytest.mark.parametrize(("slow_length", "expected_saved_count"), [(6, 0), (600, 1)])
+def test_drain_delays_the_first_round_of_a_job_unless_it_is_much_smaller(slow_length, expected_saved_count):
+    script = start_script()
+    delay_job(script, "a", log.RoundSaved)
+    script.run_for(3)
+    script.leader.is_scheduling_paused = True
+    oldest_round = next(iter(script.leader.rounds.values()))
+    oldest_round.plan = replace(oldest_round.plan, task=replace(oldest_round.plan.task, length=slow_length))
+    script.start_job("c", interval_s=10)
+    script.run_for(3)
+    assert script.state.jobs["c"].saved_round_count == expected_saved_count
+
+
 def test_wrong_sum_ends_one_subscription_and_no_session():
     class DamagingScript(JobScript):
         damage_count = 0

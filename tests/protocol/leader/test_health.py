@@ -43,6 +43,29 @@ def test_undelivered_pads_quarantine_a_link_only_when_they_repeat():
     assert event_counts == [0] * (LINK_FAILURE_LIMIT - 1) + [1]
 
 
+@pytest.mark.parametrize(
+    ("missing_pads", "corrupt_pads", "expected_event"),
+    [
+        ({(1, 2)}, set(), LinkQuarantined((1, 2), FIRST_QUARANTINE_S)),
+        (set(), {(1, 2)}, LinkQuarantined((1, 2), FIRST_QUARANTINE_S)),
+        ({pad for pad in ALL_PADS if pad[1] == 3}, set(), None),
+    ],
+)
+def test_outage_counts_once_however_many_rounds_are_active(missing_pads, corrupt_pads, expected_event):
+    def end_rounds(opened_at):
+        verified_pads = PadSet(ALL_PADS - missing_pads - corrupt_pads)
+        observations = RoundObservations(24, verified_pads, missing_pads, corrupt_pads, opened_at=opened_at)
+        return [event for _ in range(12) for event in health.record_observations(observations, opened_at + 1)]
+
+    health = HospitalHealth()
+    if not corrupt_pads:
+        assert end_rounds(0) == []
+    if expected_event is None:
+        assert [(type(event), event.duration_s) for event in end_rounds(2)] == [(HospitalSuspended, FIRST_SUSPENSION_S)]
+    else:
+        assert (end_rounds(2) or end_rounds(4)) == [expected_event]
+
+
 def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
     health, pads = HospitalHealth(), [pad for pad in ALL_PADS if pad[0] == 3]
     assert observe_round(health, 0, corrupt_pads=pads) == []

@@ -1,5 +1,6 @@
 """Keeps bad links and broken hospitals out of plans, for a time that grows while they stay bad."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -51,6 +52,7 @@ class RoundObservations:
     may_have_overflowed: bool = False
     is_sum_rejected: bool = False
     draw: Draw | None = None
+    opened_at: float = math.inf
 
     def record_fault(self, hospital_id: int, message_name: str, round_id: int, reason: str) -> None:
         self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {reason}"
@@ -63,6 +65,13 @@ class Penalty:
     duration_s: float = 0.0
     ends_at: float = 0.0
     reported_until: float = 0.0
+    failed_at: float = -math.inf
+
+    def count_failure(self, opened_at: float, now: float) -> bool:
+        """Return whether a round's failure is new. One outage fails all rounds that are active, and counts once."""
+        if is_new := opened_at >= self.failed_at:
+            self.failure_count, self.failed_at = self.failure_count + 1, now
+        return is_new
 
     def extend_duration(self, first_duration_s: float, max_duration_s: float, now: float) -> None:
         self.duration_s = min(max(2 * self.duration_s, first_duration_s), max_duration_s)
@@ -96,15 +105,14 @@ class _Penalties:
             if now >= max(penalty.ends_at, penalty.reported_until):
                 del self.hospital_penalties[hospital_id]
 
-    def _record_failures(self, reasons: Mapping[int, str], member_count: int, now: float) -> list[Event]:
+    def _record_failures(self, reasons: Mapping[int, str], observations: RoundObservations, now: float) -> list[Event]:
         events: list[Event] = []
-        if len(reasons) > max(COMMON_CAUSE_FRACTION * member_count, 2):
+        if len(reasons) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
             return events
         for hospital_id, reason in reasons.items():
             penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
-            penalty.failure_count += 1
             penalty.reason = reason
-            if penalty.failure_count >= HOSPITAL_FAILURE_LIMIT:
+            if penalty.count_failure(observations.opened_at, now) and penalty.failure_count >= HOSPITAL_FAILURE_LIMIT:
                 penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
                 events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
         return events
@@ -151,7 +159,7 @@ class HospitalHealth(_Penalties):
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
         events += self.record_faults(observations, now)
-        return events + self._record_failures(failures, observations.member_count, now)
+        return events + self._record_failures(failures, observations, now)
 
     def record_faults(self, observations: RoundObservations, now: float) -> list[Event]:
         """Name the hospitals that have sent wrong symbols since the last call with these `observations`.
@@ -171,8 +179,8 @@ class HospitalHealth(_Penalties):
         for link in sorted({(min(pad), max(pad)) for pad in pads}):
             is_corrupt = bool({link, link[::-1]} & observations.corrupt_pads)
             penalty = self.link_penalties.setdefault(link, Penalty())
-            penalty.failure_count += 1
-            if is_corrupt or penalty.failure_count >= LINK_FAILURE_LIMIT:
+            is_new = penalty.count_failure(observations.opened_at, now)
+            if (is_corrupt or penalty.failure_count >= LINK_FAILURE_LIMIT) and (is_new or now >= penalty.ends_at):
                 penalty.reason = "corrupt: the two ends hold different key" if is_corrupt else "key is not delivered"
                 penalty.extend_duration(FIRST_QUARANTINE_S, MAX_PENALTY_FACTOR * FIRST_QUARANTINE_S, now)
                 events.append(LinkQuarantined(link, penalty.duration_s))
@@ -201,7 +209,7 @@ class JobHealth(_Penalties):
         if self.hospital_penalties:
             working_ids = {key for end in (0, 1) for key in observations.verified_pads.count_pads(end)}
             self._record_successes(working_ids - observations.declines.keys(), now)
-        events += self._record_failures(observations.declines, observations.member_count, now)
+        events += self._record_failures(observations.declines, observations, now)
         has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
         has_failed |= observations.may_have_overflowed and observations.draw is not None
         if has_failed or observations.has_exact_sum:

@@ -1,5 +1,6 @@
 """Which hospitals are silent or in mid-message, whatever the job (journal/decisions/quorum-scheduler.md)."""
 
+import math
 from collections import deque
 from collections.abc import Collection, Mapping, Set
 from statistics import median
@@ -19,6 +20,8 @@ class Traffic:
         self.transferring_ids: Set[int] = frozenset()
         # Of the largest round, to which the measured silences belong.
         self._value_count = 0
+        # When the hospitals have applied the sum of the last such round.
+        self._arithmetic_ends_at = -math.inf
         # By hospital ID: its longest silence since the last opening. The median of those, for each recent round.
         self._peak_silences_s: dict[int, float] = {}
         self._usual_silences_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
@@ -33,15 +36,20 @@ class Traffic:
         transferring_ids: Set[int],
         heartbeat_interval_s: float,
         max_silence_s: float,
-        has_active_rounds: bool,
+        active_value_count: int,
         now: float,
     ) -> None:
         """A hospital is silent once it has missed a heartbeat by twice the longest gap that is usual in a round.
 
-        That gap grows with the model, the load of the machines and the batching on the way.
+        That gap grows with the model, the load of the machines and the batching on the way. `active_value_count` is
+        that of the largest active round, or 0.
         """
-        timeout_s = max_timeout_s = max(max_silence_s, ARITHMETIC_S_PER_VALUE * self._value_count)
-        if self._usual_silences_s or not has_active_rounds:
+        if active_value_count >= self._value_count:
+            self._arithmetic_ends_at = now + ARITHMETIC_S_PER_VALUE * active_value_count
+        # Between the rounds of a large job, those of smaller ones need not allow for its arithmetic.
+        value_count = self._value_count if now < self._arithmetic_ends_at else active_value_count or self._value_count
+        timeout_s = max_timeout_s = max(max_silence_s, ARITHMETIC_S_PER_VALUE * value_count)
+        if self._usual_silences_s or not active_value_count:
             usual_s = max(median(self._usual_silences_s or [0.0]), heartbeat_interval_s)
             timeout_s = min(heartbeat_interval_s + OVERDUE_FACTOR * usual_s, max_timeout_s)
         peaks_s = self._peak_silences_s
