@@ -19,13 +19,15 @@ TIMED_FAULTS = (
     {"action": "slow_disk", "target": "coordinator", "count": 2, "fsync_s": 0.1},
     {"action": "clock_skew", "target": "coordinator", "offset_s": -300},
     *({"action": action, "target": "key_server"} for action in ("kill", "pause")),
+    {"action": "slow_network", "target": "hospital", "count": 2, "bytes_per_s": 20_000},
 )
+AGGREGATOR_FAULTS = tuple({"action": action, "target": "aggregator"} for action in ("kill", "pause", "partition"))
 
 
-def draw_faults(generator, duration_s):
+def draw_faults(generator, duration_s, has_aggregator):
     faults, at_s = [], 10.0
     while (at_s := at_s + generator.expovariate(1 / MEAN_FAULT_GAP_S)) < duration_s:
-        fault = generator.choice(TIMED_FAULTS)
+        fault = generator.choice(TIMED_FAULTS + AGGREGATOR_FAULTS * has_aggregator)
         # The longest outages of a hospital outlast its key.
         durations_s = (0.5, 3, 8, 35) if fault["target"] == "hospital" and fault["action"] == "pause" else (0.5, 3, 8)
         faults.append(fault | {"at_s": at_s, "duration_s": generator.choice(durations_s)})
@@ -64,7 +66,7 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
         "federation": {
             "hospitals": hospital_count,
             "coordinators": generator.choice((3, 3, 5)),
-            "aggregators": generator.choice((0, 0, 1)),
+            "aggregators": (aggregator_count := generator.choice((0, 0, 1))),
         },
         "network": {"round_trip_ms": generator.choice((1, 10))},
         "policy": {"collusion_threshold": threshold, "min_participants": 10 + threshold},
@@ -94,7 +96,7 @@ def build_scenario(seed, duration_s, hospital_count=18, overrides=None):
             },
             {"name": "roster", "parameters": 3000, "interval_s": 2},
         ],
-        "fault": draw_faults(generator, duration_s),
+        "fault": draw_faults(generator, duration_s, aggregator_count > 0),
         "dropout": [{"count": generator.choice((0, 0, 1)), "duration_s": 0.1}],
     }
     return convert_table(merge_tables(table, overrides or {}), Scenario, f"traffic seed={seed}")
