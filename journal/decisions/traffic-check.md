@@ -1,6 +1,6 @@
 # A lasting check of recorded traffic
 
-A model that wrote none of the daemons wrote `tests/traffic/` and made these runs.
+A model that wrote none of the daemons wrote `tests/traffic/` and made these runs. Another one reviewed and extended it for the [final check](#the-final-check-of-050).
 
 ## The problem
 
@@ -18,7 +18,7 @@ The sources are the project's brief, the README, and the pages that the table na
 | No key byte is used twice or after expiry, in any job (P2) | brief, README | Yes, by key ID and by content, also for buffered device key |
 | Key of an abandoned round is destroyed (P2) | brief, README | Only that it is never used again. Zeroing does not show on a connection |
 | Masks come straight from the key, not from a seed | brief | Yes: the key has at least the pad's entropy, and the pad follows from it |
-| A round is saved only once a majority has it on disk (P3) | brief, README | Yes: fsync of content and name before the first announcement |
+| A round is saved only once a majority has it on disk (P3) | brief, README | Yes: fsync of the aggregate's content and name, and of the entry, before the first announcement |
 | Saved rounds and job changes survive old or empty disks at a minority; beyond that, only `recover` gives any up | `replication.md` | Yes |
 | Each job's versions only rise at each hospital (P4) | brief, README | Yes: stored models, and models under which it uploads |
 | The aggregate is the exact sum (P5), of at least 10 hospitals (P6) | brief, README | Yes, also for rounds that were closed and never saved |
@@ -32,9 +32,13 @@ The sources are the project's brief, the README, and the pages that the table na
 | A read error is never taken for absent data | `replication.md` | By its effects: errors at `open` in one coordinator and two hospitals |
 | Crashes, slow sites and dropouts do not stall training | brief | Only that every job saves a round after the faults. `padsum bench` has the rates |
 | Paced jobs are on time, and share key max-min fairly | `rounds.md` | No; `padsum bench` |
-| Differential privacy, ledgers and lifetime budgets | `privacy.md` | No; `padsum verify` and the simulation |
+| Each update has its noise; a ledger never counts less than the listed updates have cost, also after the loss of every copy; no job exceeds its budget | `privacy.md` | Yes, from each update's weight and noise deviation. The bound is exact for the built-in head, and a quarter of the charge for the synthetic jobs |
+| The feature statistic is released once | `feature-statistic.md` | Yes |
+| Sensitivity, lifetime and per-patient budgets | `privacy.md` | No; `tests/learning/` and the simulation |
+| Servers move, and three coordinators become five and three, without loss | `operations.md` | Yes. Each entry needs the majorities that the log names before it |
+| A refusal holds, also after the loss of `data/` | `hospital.md` | Yes |
 | Privacy against coordinators that lie | `protocol.md` | No; `tests/protocol/test_transcript_privacy.py` |
-| Refusals, approvals, revocations, upgrades | `hospital.md`, `operations.md` | No; `tests/cluster/` and `tests/released/` |
+| Required approvals, a replaced authority, upgrades | `hospital.md`, `operations.md` | No; `tests/cluster/` and `tests/released/` |
 
 ## Options
 
@@ -88,3 +92,34 @@ all 160 rounds violated P3. A `Publish` to holders in place of `LogHead` gave fo
    A pad of 72 bytes takes 640 bytes of device key. The check's own fast job runs at 2 s with devices, so that it tests the promises and not an overload. The scheduler now counts such a pad at its real cost.
 2. After a member of a cohort is removed, `job start` refuses that cohort's `hospital_ids`. The commands that `recover` prints to continue a job kept those IDs, so they failed too.
    `--same-settings` now omits the removed members of an inherited cohort, and says so.
+
+## The final check of 0.5.0
+
+### What the first checker would have missed
+
+| Gap | Change |
+|---|---|
+| It took one majority for a whole run, so it could not run a change of the number of coordinators | Each entry's majorities follow from the last `ReplicasChanged` before it. For an entry that a recovery has given up, that is the last one with a lower index and no higher term |
+| It saw only the fsync of an aggregate. A log that was never synced passed, and so did a list that was shown to the holders before a majority had it | The tap records each log frame after its fsync. Saved rounds, closed rounds and job changes need it at a majority |
+| An update without noise passed, and so did a ledger that fell | New rules, below |
+| Faults drew their targets among the scenario's numbers, so some hit a hospital that had not joined, and none an aggregator node or a line's bandwidth | They draw among the current members, and include both |
+| No job was large enough for threads or staged blobs, and none read a data set | Seeds that 7 divides have 1.2 million parameters. Every run starts counts, evaluations and short jobs of the built-in head |
+| One failed `job resume` left that job paused, and so lowered the load | It is repeated |
+
+Three rules for the ledger were considered:
+
+| Rule | Verdict |
+|---|---|
+| The stored costs never fall | Not built. They include a reservation, which a shutdown or the job's end releases |
+| They cover the costs in the log | Not built. The log has an upper bound, which a hospital with a lower weight does not reach until its next session. It would also compare padsum's accounting with itself |
+| **They cover (weight / noise deviation)² of each listed update** | Chosen. The tap reads both copies whenever an update is quantized, and the update's digest ties that cost to the upload. For an evaluation's test round, both sides were 0.451884 |
+
+Two errors were planted in a copy of the daemons. Without the fsync in `append_durably`, 134 of 199 checks of P3 failed.
+Without `synchronize_costs`, a site that had lost its ledger failed at each of its next 39 checks.
+
+Each planted error of the short test now runs only the check that must report it, which pays for the new ones.
+
+### Finds
+
+1. Seed 41105: `padsum restart` ended in a `KeyError` when `resize-coordinators` retired two coordinators that it had not restarted yet. No data was at risk. It now omits them.
+   The same run showed a mistake of the checker: under the harness, a retired coordinator exits with 1, not 2.
