@@ -55,9 +55,15 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
 def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_count, level, kind):
     model = advance_to(create_model(build_job(label_count, privacy=PrivacySettings(hospital_level=level))), kind)
     examples = build_examples(20_000, label_count)
+    # Under these features, each class has its own direction, so every column of contrasts reaches its norm.
+    separate_features = np.eye(24, dtype=np.float32)[(examples.labels.argmax(axis=1) + 1) * examples.labels.any(axis=1)]
     norms = [
-        np.linalg.norm(compute_hospital_values(model, examples.features, labels))
-        for labels in (examples.labels, np.ones_like(examples.labels))
+        np.linalg.norm(compute_hospital_values(model, features, labels))
+        for features, labels in (
+            (examples.features, examples.labels),
+            (examples.features, np.ones_like(examples.labels)),
+            (separate_features, examples.labels),
+        )
     ]
     bound = 1 if level == "vector" else get_norm_bound(model.progress)
     assert (0.99999 if kind == "training" else 0.6) * bound < max(norms) < 1.00001 * bound

@@ -29,9 +29,10 @@ from padsum.learning.privacy.hospital_bound import (
     choose_count_encoding,
     compute_contrast_norm,
     compute_model_influence,
-    get_max_class_weight,
+    get_max_co_occurring_mass,
     get_max_label_weight,
     get_max_norm,
+    get_max_pair_class_weight,
     limit_values,
     project_groups,
 )
@@ -176,7 +177,8 @@ def _compute_head_values(
     job, head, whitening = model.job, BuiltinHead(model.job), Whitening(model.statistic, model.job.feature_count)
     if job.balances_classes:
         values = _sum_contrasts(model, examples, weights, whitening, hospital_count)
-        project_groups(values[None], compute_contrast_norm(job, whitening.effective_rank, hospital_count))
+        effective_rank = None if model.statistic is None else whitening.effective_rank
+        project_groups(values[None], compute_contrast_norm(job, effective_rank, hospital_count))
     else:
         values = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm(), whitening)
         limit_values(values[None], job, "training", patient_count)
@@ -186,14 +188,15 @@ def _compute_head_values(
 def _sum_contrasts(
     model: GlobalModel, examples: Examples, weights: FloatArray, whitening: Whitening, hospital_count: int
 ) -> NDArray[np.float64]:
-    head, max_weight = BuiltinHead(model.job), get_max_class_weight(model.job, hospital_count)
+    head = BuiltinHead(model.job)
     if model.statistic is None:
         ranks, model_weights = NoiseSource().draw_uniform(len(examples)), head.compute_linear_weights(model.parameters)
+        max_weight = get_max_pair_class_weight(model.job, hospital_count)
         return sum_pair_contrasts(examples, weights, ranks, model_weights[:, :-1], max_weight)
     factors: NDArray[np.float64] | float = 1.0
     if influence := compute_model_influence(hospital_count):
         factors = compute_row_factors(head.compute_logits(model.parameters, examples.features), influence)
-    return sum_class_contrasts(examples, weights, whitening, factors, max_weight)
+    return sum_class_contrasts(examples, weights, whitening, factors, get_max_co_occurring_mass(hospital_count))
 
 
 def _compute_centering_values(
@@ -202,7 +205,8 @@ def _compute_centering_values(
     """Only an encoder reads the parameters, which in a job's first round are the signed ones."""
     if model.job.image_size is None:
         layout = cast(CenteringLayout, encoding.build_statistic_layout(model.progress))
-        return compute_statistic_values(examples, weights, layout.column_count)
+        hides_case_mix = model.job.hospital_level != "off"
+        return compute_statistic_values(examples, weights, layout.column_count, hides_case_mix=hides_case_mix)
     inputs = select_inputs(model.job, examples)
     total = cast(GradientTrainer, trainer).sum_features(model.parameters, inputs, weights)
     if not np.isfinite(total).all():

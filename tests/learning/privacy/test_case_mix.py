@@ -17,8 +17,9 @@ from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model
 from padsum.learning.privacy.hospital_bound import compute_training_weight
 from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.trainer import ClipSettings, TrainerContext
-from tests.support.learning import advance_to, build_dataset, simulate_job
+from tests.support.learning import advance_to, build_dataset, seed_noise, simulate_job
 
 
 @pytest.mark.parametrize(("hospital_count", "max_correlation"), [(40, 0.5), (12, 0.65)])
@@ -62,6 +63,22 @@ def test_training_sums_under_a_forged_statistic_show_less_of_a_large_roster(hosp
     assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < max_correlation
 
 
+def test_training_sums_of_eight_correct_jobs_hide_the_commonest_of_correlated_labels():
+    """The site is down for half of each job. The observer knows the direction in which values follow the surplus."""
+    dataset, generator = open_dataset("0.02,0.3,0.3", 0), np.random.default_rng(0)
+    federations = [partition_by_prevalence(dataset, 40, seed) for seed in range(4)]
+    with seed_noise(generator):
+        contributors = create_contributors(job := build_job(dataset, 60, 2), federations[0])
+        rounds = simulate_rounds(create_model(job), contributors, Participation())
+        model = next(item.model for item in rounds if item.model.statistic is not None)
+    values = np.array([compute_values(model, item, None, 40) for items in federations for item in items])
+    surplus = np.concatenate([compute_surplus(items)[:, 13] for items in federations])
+    direction = surplus[:80] @ values[:80]
+    signals = values[80:] @ direction / np.linalg.norm(direction)
+    estimates = generator.normal(signals, 2 / math.sqrt(8 * model.progress.budget), (100, 80))
+    assert np.mean([np.corrcoef(row, surplus[80:])[0, 1] for row in estimates]) < 0.2
+
+
 def test_gradient_of_a_constant_module_follows_the_prevalence():
     """A module has no class contrast, so only its weight in a large roster limits what this reveals."""
     torch = pytest.importorskip("torch")
@@ -88,7 +105,6 @@ def test_large_roster_of_small_sites_has_defined_evaluations():
     assert sum(item.mean_auc is not None for item in progress.evaluations) >= 4
 
 
-@pytest.mark.xfail(reason="each column subtracts a mean of all classes", strict=True, raises=AssertionError)
 def test_columns_of_independent_labels_hide_the_prevalence_of_a_recognizable_one():
     dataset, generator, columns = build_dataset(5, 3), np.random.default_rng(0), []
     model = advance_to(create_model(build_job(dataset, 40, 2)), "training")

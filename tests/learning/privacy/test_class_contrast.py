@@ -12,7 +12,8 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.job import PrivacySettings
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel, create_model
-from padsum.learning.privacy.class_contrast import MAX_CLASS_WEIGHT, sum_class_contrasts
+from padsum.learning.privacy.class_contrast import compute_class_masses, sum_class_contrasts
+from padsum.learning.privacy.hospital_bound import MAX_CLASS_WEIGHT
 from tests.support.learning import advance_to, build_job
 
 
@@ -73,6 +74,20 @@ def test_sensitivity_is_one_before_the_projection_whatever_the_inputs(label_coun
         )
         distances.append(np.linalg.norm(larger - smaller))
     assert 0.75 < max(distances) <= 1 + 1e-9
+
+
+@pytest.mark.parametrize("max_mass", [0.5, 10, 100, np.inf])
+def test_patient_changes_the_class_masses_by_at_most_one(max_mass):
+    generator, distances = np.random.default_rng(0), []
+    for _ in range(500):
+        image_count, other_count = generator.integers(1, 4), int(2 ** generator.uniform(0, 10))
+        labels = generator.choice([-1, 0, 1], (image_count + other_count, 3), p=generator.dirichlet([0.1, 1, 1]))
+        weights = np.append(np.full(image_count, 1 / image_count), np.ones(other_count))
+        change = compute_class_masses(labels, weights, max_mass)
+        assert change[(labels == 1).sum(axis=1) > 1].sum() <= max_mass + 1e-9
+        change[image_count:] -= compute_class_masses(labels[image_count:], weights[image_count:], max_mass)
+        distances.append(np.abs(change).sum())
+    assert max(distances) == pytest.approx(1)
 
 
 @pytest.mark.parametrize("label_count", [1, 14])

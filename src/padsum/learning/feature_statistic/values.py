@@ -9,10 +9,12 @@ patient adds the mean over their images. The sum is projected onto a ball, which
 Moment. Each patient is represented by one random image, and belongs to the group of that image's positive labels; a
 missing label counts as not positive. So no patient affects another's image or group. Each group gets a uniformly
 random maximal matching. The pairs are listed group by group, with the groups and each group's pairs in uniformly random
-order, and a prefix is kept. These secret choices can be coupled with those of a data set that has one more patient, p:
+order. Of these m pairs, a window of k(m) is kept, which starts at floor(t (m - k(m) + 1)) for a random t in [0, 1) that
+depends on no record. These secret choices can be coupled with those of a data set that has one more patient, p:
 
 - If p's group had an odd size, p is paired with its unmatched patient. That inserts one pair, at a uniformly random
-  index in its group. The prefix either grows by one pair, or keeps its length and has at most one pair replaced.
+  index in its group, and raises either k or m - k by 1. In the first case the start stays, and the window gains one
+  pair. In the second the start moves by 0 or 1, and at most one pair is replaced.
 - If it had an even size n, p stays unmatched with probability 1 / (n + 1), and otherwise replaces a uniformly random
   patient, who becomes unmatched. That replaces one pair.
 
@@ -41,15 +43,22 @@ MOMENT_WEIGHT: Final = math.sqrt(1 - CENTER_WEIGHT * CENTER_WEIGHT)
 MAX_CENTER_NORM: Final = 50.0
 MAX_PAIR_COUNT: Final = 1000
 MAX_STATISTIC_NORM: Final = CENTER_WEIGHT * MAX_CENTER_NORM + MOMENT_WEIGHT * MAX_PAIR_COUNT / math.sqrt(2)
-# Classes differ in covariance, and a large hospital dominates the sum. So it keeps only this share of its pairs, which
-# mostly come from one random class. A higher share reveals its prevalence (journal/decisions/privacy-check-0.5.md).
-_KEPT_PAIR_SHARE: Final = 0.25
+# Classes differ in covariance, and a large hospital dominates the sum. So it keeps only one in this many pairs, which
+# mostly come from one random class. More would reveal its prevalence (journal/decisions/kept-pairs.md).
+_PAIRS_PER_KEPT_PAIR: Final = 6
+# The window starts at this power of a uniform fraction. At the list's start it would count a rare class, and in the
+# middle it would show the commonest one.
+_WINDOW_START_EXPONENT: Final = 3
 _ALWAYS_KEPT_PAIR_COUNT: Final = 100
 _BATCH_SIZE: Final = 512
 
 
 def compute_statistic_values(
-    examples: Examples, weights: NDArray[np.float32], column_count: int, source: NoiseSource | None = None
+    examples: Examples,
+    weights: NDArray[np.float32],
+    column_count: int,
+    source: NoiseSource | None = None,
+    hides_case_mix: bool = True,
 ) -> Floats:
     """Return `feature_count + 1` values for the center, then a moment with shape (feature_count, column_count).
 
@@ -62,7 +71,8 @@ def compute_statistic_values(
     center_values = limit_center_sum(np.append(total * FEATURE_WEIGHT, weights.sum(dtype=np.float64) * COUNT_WEIGHT))
     if not column_count:
         return center_values
-    moment = sum_pair_products(examples.features, draw_pairs(examples, source or NoiseSource()), column_count)
+    pairs = draw_pairs(examples, source or NoiseSource(), hides_case_mix)
+    moment = sum_pair_products(examples.features, pairs, column_count)
     return np.append(center_values, moment * MOMENT_WEIGHT)
 
 
@@ -72,7 +82,7 @@ def limit_center_sum(total: NDArray[np.floating]) -> Floats:
     return values * (CENTER_WEIGHT * MAX_CENTER_NORM / max(float(np.linalg.norm(values)), MAX_CENTER_NORM))
 
 
-def draw_pairs(examples: Examples, source: NoiseSource) -> NDArray[np.intp]:
+def draw_pairs(examples: Examples, source: NoiseSource, hides_case_mix: bool = True) -> NDArray[np.intp]:
     """Return row indices (pair, 2) with equal positive labels. No patient occurs twice.
 
     Class means and scanner offsets cancel in a pair's difference.
@@ -86,9 +96,15 @@ def draw_pairs(examples: Examples, source: NoiseSource) -> NDArray[np.intp]:
     order = np.argsort(groups, kind="stable")
     rows, groups = rows[order], groups[order]
     second_indices = np.flatnonzero((np.arange(len(rows)) - np.searchsorted(groups, groups)) % 2)
-    kept_count = min(max(math.ceil(len(second_indices) * _KEPT_PAIR_SHARE), _ALWAYS_KEPT_PAIR_COUNT), MAX_PAIR_COUNT)
-    second_indices = second_indices[:kept_count]
+    second_indices = second_indices[choose_window(len(second_indices), source, hides_case_mix)]
     return np.column_stack([rows[second_indices - 1], rows[second_indices]])
+
+
+def choose_window(pair_count: int, source: NoiseSource, hides_case_mix: bool) -> slice:
+    max_count = max(math.ceil(pair_count / _PAIRS_PER_KEPT_PAIR), _ALWAYS_KEPT_PAIR_COUNT)
+    kept_count = min(pair_count, MAX_PAIR_COUNT, max_count if hides_case_mix else pair_count)
+    start = int(float(source.draw_uniform(1)[0]) ** _WINDOW_START_EXPONENT * (pair_count - kept_count + 1))
+    return slice(start, start + kept_count)
 
 
 def sum_pair_products(features: NDArray[np.float32], pairs: NDArray[np.intp], column_count: int) -> Floats:

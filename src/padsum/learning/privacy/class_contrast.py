@@ -1,8 +1,8 @@
 """The built-in head's training values under the hospital bound. docs/privacy-proofs.md proves their sensitivity.
 
 The classes are the labels and "no finding". Each column is a weight times the difference between one class's mean input
-and a weighted mean of all classes' means. A class's weight stops growing at `max_weight`, so above it the expected
-values depend on the counts only through how often labels occur together.
+and a weighted mean of all classes' means. A class's weight stops growing at MAX_CLASS_WEIGHT, so above it the
+expected values depend on the counts only through how often labels occur together.
 """
 
 import math
@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning.head import iterate_batches
+from padsum.learning.privacy.hospital_bound import MAX_CLASS_WEIGHT, MAX_CO_OCCURRING_MASS, compute_patient_weight
 from padsum.learning.trainer import Examples, FloatArray
 from padsum.learning.whitening import Whitening
 
-MAX_CLASS_WEIGHT: Final = 28.0
 _FULL_FACTOR_SLOPE: Final = 0.4  # That of tanh at about one deviation of the logits.
 # With one label, a hospital with almost one class has no contrast, and sends its signed mean input instead. That term
 # fades out at P N / (P + N) = _ONE_CLASS_PAIR_COUNT, and the contrast gets the rest of the sensitivity.
@@ -39,25 +39,25 @@ def sum_class_contrasts(
     weights: FloatArray,
     whitening: Whitening,
     factors: NDArray[np.float64] | float = 1.0,
-    max_weight: float = MAX_CLASS_WEIGHT,
+    max_co_occurring_mass: float = MAX_CO_OCCURRING_MASS,
 ) -> NDArray[np.float64]:
     """Return the values (column, feature), with a sensitivity of 1.
 
     The `weights` of a patient's rows add up to 1. Each of `factors` (row, label) is in [0, 1], and depends on its own
     row alone. With one label, the column of "no finding" is omitted, since it is the negative of the label's.
     """
-    masses, label_count = compute_class_masses(examples.labels, weights), examples.labels.shape[1]
-    class_masses = masses.sum(axis=0)
-    class_weights = np.minimum(class_masses, max_weight)
+    masses = compute_class_masses(examples.labels, weights, max_co_occurring_mass)
+    class_masses, label_count = masses.sum(axis=0), examples.labels.shape[1]
+    class_weights = np.minimum(class_masses, MAX_CLASS_WEIGHT)
     total_weight = max(float(class_weights.sum()), 1e-30)
     # Over the rows, column c of `shares` gives class_weights[c] times the class's mean.
-    shares = masses * (max_weight / np.maximum(class_masses, max_weight))
+    shares = masses * (MAX_CLASS_WEIGHT / np.maximum(class_masses, MAX_CLASS_WEIGHT))
     coefficients = total_weight * shares - np.outer(shares.sum(axis=1), class_weights)
     coefficients[:, :label_count] *= factors
     if label_count > 1:
-        divisor = min(math.sqrt(2) * total_weight, total_weight + max_weight / 2)
+        divisor = min(math.sqrt(2) * total_weight, total_weight + MAX_CLASS_WEIGHT / 2)
         return _sum_inputs(examples, coefficients / (2 * divisor), whitening)
-    coefficients /= 2 * min(total_weight, max_weight)
+    coefficients /= 2 * min(total_weight, MAX_CLASS_WEIGHT)
     if not whitening.center.any():  # An uncentered mean shows the features' common offset instead of the class.
         return _sum_inputs(examples, coefficients[:, :1], whitening)
     coefficients[:, 1] = _ONE_CLASS_GAIN * (masses[:, 0] - masses[:, 1])
@@ -74,8 +74,16 @@ def _sum_inputs(examples: Examples, coefficients: NDArray[np.float64], whitening
     return total
 
 
-def compute_class_masses(labels: NDArray[np.int8], weights: FloatArray) -> NDArray[np.float64]:
-    """Divide each row's weight equally among its classes. A row whose labels are all missing has no class."""
+def compute_class_masses(
+    labels: NDArray[np.int8], weights: FloatArray, max_co_occurring_mass: float = math.inf
+) -> NDArray[np.float64]:
+    """Divide each row's weight equally among its classes. A row whose labels are all missing has no class.
+
+    Rows with several findings share `max_co_occurring_mass`. One patient moves the result by at most 1 (L1 norm).
+    """
     is_positive = labels == 1
     is_member = np.column_stack([is_positive, (labels == 0).any(axis=1) & ~is_positive.any(axis=1)])
-    return np.asarray(is_member * (weights / np.maximum(is_member.sum(axis=1), 1))[:, None], np.float64)
+    class_counts = is_member.sum(axis=1)
+    masses, has_several = weights.astype(np.float64) / np.maximum(class_counts, 1), class_counts > 1
+    masses[has_several] *= compute_patient_weight(weights[has_several].sum(dtype=np.float64), max_co_occurring_mass)
+    return np.asarray(is_member * masses[:, None])

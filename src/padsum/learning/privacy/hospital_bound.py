@@ -16,21 +16,26 @@ from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import DEFAULT_EPSILON, DEFAULT_MIN_CASES, DEFAULT_STUDY_EPSILON, JobSpec, PrivacySettings
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.privacy.class_contrast import MAX_CLASS_WEIGHT
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
-# The norm of one class contrast: the least and the most, with one label and with very many. The more directions the
-# whitened features have, the less of that norm is signal, and only the signal follows a prevalence. The upper limits
-# hold under a forged statistic (journal/decisions/whitened-head.md).
-_MIN_CONTRAST_NORMS: Final = (0.9, 0.7)
-_MAX_CONTRAST_NORMS: Final = (1.25, 1.05)
-_MAX_CLASS_WEIGHTS: Final = (MAX_CLASS_WEIGHT, 17.0)
+# The largest norm of one class contrast, with one label and with very many. The more directions the whitened features
+# have, the less of that norm is signal, and only the signal follows a prevalence. These limits hold under a forged
+# statistic (journal/decisions/co-occurring-findings.md).
+_MAX_CONTRAST_NORMS: Final = (1.25, 1.5)
 _CONTRAST_NORM_PER_DIRECTION: Final = 0.085
+MAX_CLASS_WEIGHT: Final = 28.0
+# The most that a hospital's rows with several findings weigh together. How often findings occur together follows their
+# prevalences, and those rows put that into every column. A small roster needs more of them to learn.
+MAX_CO_OCCURRING_MASS: Final = 100.0
+_SMALL_ROSTER_CO_OCCURRING_MASS: Final = 300.0
+# Pair contrasts need all of those rows, so a large roster lowers their norm and class weight instead.
+_PAIR_CONTRAST_NORMS: Final = (0.9, 0.7)
+_MAX_PAIR_CLASS_WEIGHTS: Final = (MAX_CLASS_WEIGHT, 17.0)
 _FIXED_CONTRAST_HOSPITAL_COUNT: Final = 16
-# The model's influence fades over the first range, and a small roster's higher norm and class weight over the second.
+# The model's influence fades over the first range, and the pair contrasts are lowered over the second.
 _STEERED_HOSPITAL_COUNTS: Final = (12, _FIXED_CONTRAST_HOSPITAL_COUNT)
-_RAISED_NORM_HOSPITAL_COUNTS: Final = (_FIXED_CONTRAST_HOSPITAL_COUNT, 24)
+_PAIR_HOSPITAL_COUNTS: Final = (_FIXED_CONTRAST_HOSPITAL_COUNT, 24)
 # With more, a forged model makes every label's column count one label's cases (journal/decisions/small-rosters.md).
 _MAX_MODEL_INFLUENCE: Final = 0.5
 # One label's norm in values that a model steers, with one label and with very many. In the second case less of that
@@ -169,21 +174,29 @@ def _interpolate_by_roster(
     return (1 - share) * first_value + share * last_value
 
 
-def get_max_class_weight(job: JobSpec, hospital_count: int) -> float:
-    large_roster_weight = _interpolate_by_labels(job, *_MAX_CLASS_WEIGHTS)
-    return _interpolate_by_roster(hospital_count, _RAISED_NORM_HOSPITAL_COUNTS, MAX_CLASS_WEIGHT, large_roster_weight)
+def get_max_co_occurring_mass(hospital_count: int) -> float:
+    return max(_SMALL_ROSTER_CO_OCCURRING_MASS * _get_roster_share(hospital_count), MAX_CO_OCCURRING_MASS)
 
 
-def compute_contrast_norm(job: JobSpec, effective_rank: float, hospital_count: int) -> float:
-    """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions."""
+def get_max_pair_class_weight(job: JobSpec, hospital_count: int) -> float:
+    large_roster_weight = _interpolate_by_labels(job, *_MAX_PAIR_CLASS_WEIGHTS)
+    return _interpolate_by_roster(hospital_count, _PAIR_HOSPITAL_COUNTS, MAX_CLASS_WEIGHT, large_roster_weight)
+
+
+def compute_contrast_norm(job: JobSpec, effective_rank: float | None, hospital_count: int) -> float:
+    """Return the largest norm of one column of class contrasts, whose inputs span `effective_rank` directions.
+
+    `effective_rank` is None for pair contrasts.
+    """
     if job.hospital_level == "vector":
         return 1 / math.sqrt(BuiltinHead(job).value_shape[0])
-    steered_norm = _get_steered_norm(job)
-    min_norm, max_norm = (_interpolate_by_labels(job, *norms) for norms in (_MIN_CONTRAST_NORMS, _MAX_CONTRAST_NORMS))
-    min_norm = _interpolate_by_roster(hospital_count, _RAISED_NORM_HOSPITAL_COUNTS, steered_norm, min_norm)
-    norm = max(min(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), max_norm), min_norm)
-    norm = _interpolate_by_roster(hospital_count, _STEERED_HOSPITAL_COUNTS, steered_norm, norm)
-    return norm * math.sqrt(_get_variance_factor(job))
+    steered_norm, max_norm = _get_steered_norm(job), _interpolate_by_labels(job, *_MAX_CONTRAST_NORMS)
+    if effective_rank is None:
+        counts, norm = _PAIR_HOSPITAL_COUNTS, _interpolate_by_labels(job, *_PAIR_CONTRAST_NORMS)
+    else:
+        counts = _STEERED_HOSPITAL_COUNTS
+        norm = max(min(_CONTRAST_NORM_PER_DIRECTION * math.sqrt(effective_rank), max_norm), steered_norm)
+    return _interpolate_by_roster(hospital_count, counts, steered_norm, norm) * math.sqrt(_get_variance_factor(job))
 
 
 def _get_steered_norm(job: JobSpec) -> float:
