@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+import math
 import os
 import random
 import shutil
@@ -12,8 +13,8 @@ from padsum.clock import get_monotonic_time
 from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
 from padsum.keys import device as device_module
-from padsum.keys import endpoint, refill_timer, repeat_guard, seen_ids
-from padsum.keys.device_peer import PAD_MARGIN_FACTOR
+from padsum.keys import endpoint, refill_timer, repeat_guard, seen_ids, standard
+from padsum.keys.device_peer import PAD_MARGIN_FACTOR, DevicePeer
 from padsum.scheduling.buffers import DrawSummary
 from tests.support.key_relay import PAD_BYTES
 from tests.support.keys import read_material
@@ -131,6 +132,23 @@ async def test_device_that_refuses_its_advertised_limits_gets_smaller_requests(d
     await device.start_clients()
     await relay.run_round()
     await wait_until_async(lambda: not relay.find_problem("error_replies"))
+
+
+async def test_offers_and_receipts_do_not_wait_for_the_idle_poll(standard_network, relay, monkeypatch):
+    await relay.start_clients(standard_network)
+    await relay.wait_for_stock()
+    monkeypatch.setattr(standard, "IDLE_POLL_INTERVAL_S", math.inf)
+    monkeypatch.setattr(DevicePeer, "is_busy", lambda *_: False)
+    monkeypatch.setattr(standard.StandardSource, "_is_refill_due", lambda *_: False)
+    await relay.run_round()
+
+    async def refill_buffers():
+        for hospital_id, key_client in relay.clients.items():
+            source = key_client._sources_by_peer[1 - hospital_id]
+            await source._refiller.refill_buffer(source._peers[1 - hospital_id])
+        return await relay.get_stock() >= relay.pad_bytes
+
+    await wait_until_async(refill_buffers)
 
 
 async def test_full_buffer_needs_no_calls(device, relay, caplog):

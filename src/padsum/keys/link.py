@@ -144,6 +144,8 @@ class BufferedLink:
 
     def __init__(self, hospital_id: int, peer_id: int, lifetime_s: float, min_drawn_bytes: int = 0) -> None:
         self.is_accepting = True
+        # Whether key on its way into the stock awaits the next message: an offer, a receipt or its confirmation.
+        self.is_message_urgent = False
         self.rate_bytes_per_s = 0.0
         self.needs_grant, self.granted_bytes_per_s = False, math.inf
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
@@ -246,7 +248,7 @@ class BufferedLink:
         offer = Offer(self._next_index, key_id_texts)
         self._outgoing.add_block(Block(offer.first_index, block.key_ids, block.material, block.requested_at))
         self._pending_offers[offer.first_index] = _PendingOffer(offer, block.requested_at)
-        self._next_index = offer.end_index
+        self._next_index, self.is_message_urgent = offer.end_index, True
 
     def add_copies(self, received: ReceivedOffer, blocks: list[Block]) -> None:
         """Take the fetched keys of an offer, in the order of their indexes."""
@@ -260,7 +262,7 @@ class BufferedLink:
         gap_ends = [*(block.first_index for block in blocks), offer.end_index]
         receipt = Receipt(offer.first_index, [gap for gap in zip(gap_starts, gap_ends, strict=True) if gap[0] < gap[1]])
         self._known_offers[offer.first_index] = (offer.end_index, receipt)
-        self._unsent_receipts[offer.first_index] = receipt
+        self._unsent_receipts[offer.first_index], self.is_message_urgent = receipt, True
 
     def draw_pad(
         self, round_id: int, size_bytes: int, min_lifetime_s: float, void_after_s: float, now: float
@@ -323,6 +325,7 @@ class BufferedLink:
 
     def build_payload(self, min_lifetime_s: float, now: float) -> bytes | None:
         """Return the next message for the peer, or None if none is due. It holds at most one offer."""
+        self.is_message_urgent = False
         first_index = self._outgoing.find_first_index(-math.inf, self._next_index)
         state = LinkState(
             self._stream_id,
@@ -433,7 +436,7 @@ class BufferedLink:
                 self._draw_allowed_at = now + self._backoff_s
                 self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
             else:
-                self._backoff_s, self._confirmed_at = FIRST_BACKOFF_S, now
+                self._backoff_s, self._confirmed_at, self.is_message_urgent = FIRST_BACKOFF_S, now, True
 
     def _detect_lost_offers(self, message: LinkMessage) -> None:
         """The offer or its receipt is lost. One that the peer has refused in its last message waits for `due_at`."""

@@ -64,7 +64,7 @@ class StandardSource:
         self._demand = demand
         self._totals = totals
         self._peers: dict[int, DevicePeer] = {}
-        self._busy_peers: list[DevicePeer] = []
+        self._busy_peers: set[DevicePeer] = set()
         self._admission = KeyAdmission(device, self._peers, self._problems, health_tests, seen_ids, guard)
         self._refiller = Refiller(endpoint, device, self._api, self._admission, totals)
         self._generating_count = 0
@@ -87,7 +87,7 @@ class StandardSource:
             if peer_id not in self._peers:
                 link = BufferedLink(self._hospital_id, peer_id, self._device.remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
                 self._peers[peer_id] = DevicePeer(peer_id, link, self._demand)
-        self._busy_peers = list(self._peers.values())
+        self._busy_peers = set(self._peers.values())
         if sae_ids:
             self.endpoint.probe_paths = deque(get_call_path(sae_id, "status") for sae_id in sae_ids.values())
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
@@ -170,7 +170,11 @@ class StandardSource:
         """Most links have work only every few seconds, so only the busy ones are looked at in each call."""
         now = get_monotonic_time()
         is_complete = now >= self._polled_at + 0.9 * IDLE_POLL_INTERVAL_S
-        peers = list(self._peers.values()) if is_complete else self._busy_peers
+        peers = [
+            peer
+            for peer in self._peers.values()
+            if is_complete or peer.link.is_message_urgent or peer in self._busy_peers
+        ]
         if not (is_complete or peers):
             self.polled_peers = peers
             return
@@ -188,11 +192,11 @@ class StandardSource:
         for peer in sorted(due_peers, key=lambda peer: peer.get_fill_fraction(now)):
             refill = self._refiller.drain_pool if self._is_drain_due(peer, now) else self._refiller.refill_buffer
             peer.draw_task, peer.refill_started_at = self.endpoint.start_task(refill(peer)), now
-        self.polled_peers, self._busy_peers = peers, [peer for peer in peers if peer.is_busy(now)]
+        self.polled_peers, self._busy_peers = peers, {peer for peer in peers if peer.is_busy(now)}
         self.is_filling = any(peer.timer.is_filling(now) for peer in self._busy_peers)
 
     def start_session(self) -> None:
-        now, self._busy_peers = get_monotonic_time(), list(self._peers.values())
+        now, self._busy_peers = get_monotonic_time(), set(self._peers.values())
         for peer in self._peers.values():
             peer.link.start_session(now)
             peer.timer.restart_ramp(now)

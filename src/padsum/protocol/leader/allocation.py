@@ -50,6 +50,7 @@ class RoundOpener:
         self._running_jobs: dict[str, _RunningJob] = {}
         # The jobs whose last decision lacked a stock report.
         self._unreported_jobs: dict[str, JobCoordinator] = {}
+        self._key_limited_until = -math.inf
 
     @property
     def deadline(self) -> float:
@@ -91,6 +92,7 @@ class RoundOpener:
             if has_turn and may_open(job) and now >= max(job.get_slot_time(), self._get_open_time(job)):
                 job.planner.awaits_statistic = _awaits_statistic(job, jobs.values())
                 effects += self._plan_round(job, now)
+                effects += self._update_report_interval(job, state, now)
                 job.record_delay(state, "", now)
             self._update_job(job, state, may_open, now)
         return effects
@@ -129,6 +131,15 @@ class RoundOpener:
             return []
         sessions.stock_lifetime_s = lifetime_s
         return [Send(sessions.get_accepted_ids(), StockLifetime(lifetime_s))]
+
+    def _update_report_interval(self, job: JobCoordinator, state: LogState, now: float) -> list[Effect]:
+        sessions = self._shared.sessions
+        self._key_limited_until = max(self._key_limited_until, job.scheduler.key_limited_until)
+        if sessions.is_key_limited == (now < self._key_limited_until):
+            return []
+        sessions.is_key_limited, previous_s = now < self._key_limited_until, sessions.report_interval_s
+        intervals = sessions.update_intervals(state)
+        return [] if intervals.report_interval_s == previous_s else [Send(sessions.get_accepted_ids(), intervals)]
 
     def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
         job_id, effects = job.job_id, self._update_timeout(job)

@@ -29,8 +29,9 @@ from padsum.scheduling.settings import RoundSettings
 
 # The leader's budget for heartbeats, and again for stock reports.
 MAX_MESSAGES_PER_S = 400
-# A stock report costs requests to the key servers. Key that it shows later is not lost, but serves a later round.
+# A stock report costs CPU time and requests to the key servers. Only rounds that wait for key gain by frequent ones.
 MIN_REPORT_INTERVAL_S = 0.8
+MIN_KEY_LIMITED_REPORT_INTERVAL_S = 0.4
 # A hospital that is silent for this long has failed, whatever has been measured. Large rosters scale it up.
 MIN_SILENCE_LIMIT_S = 3.2
 SILENCE_LIMIT_HEARTBEAT_COUNT = 8
@@ -83,6 +84,8 @@ class Sessions:
         self._receiving_until: dict[int, float] = {}
         self._key_lifetimes: KeyLifetimes | None = None
         self.set_roster(state)
+        # Whether a job has recently waited for key. Call `update_intervals` after a change.
+        self.is_key_limited = False
         self.update_intervals(state)
 
     def __contains__(self, hospital_id: object) -> bool:
@@ -107,7 +110,8 @@ class Sessions:
         # Paced rounds wait for `straggler_timeout_s` anyway, so they need to notice a silence no sooner.
         paced_s = min(straggler_timeout_s, MIN_SILENCE_LIMIT_S) / SILENCE_LIMIT_HEARTBEAT_COUNT
         self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
-        self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, straggler_timeout_s / 2)
+        min_interval_s = MIN_KEY_LIMITED_REPORT_INTERVAL_S if self.is_key_limited else MIN_REPORT_INTERVAL_S
+        self.report_interval_s = max(min_interval_s, budget_s, straggler_timeout_s / 2)
         return SessionIntervals(self.report_interval_s, self.heartbeat_interval_s)
 
     def get_session(self, hospital_id: int) -> Session | None:
