@@ -245,11 +245,12 @@ class Dispatcher:
         message, blob = self._blob_caches[job_id].detach_blob(message)
         if blob is not None:
             self._send_blob(sessions, job_id, blob)
-        frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
+        for session in sessions if isinstance(message, JobAccepted | SessionAccepted) else ():
+            session.blob_offsets.pop(job_id, None)
+        connection_ids: dict[_Attachment, list[int]] = {}
         for session in sessions:
-            connection_ids[session.attachment].append(session.connection_id)
-            if isinstance(message, JobAccepted | SessionAccepted):
-                session.blob_offsets.pop(job_id, None)
+            connection_ids.setdefault(session.attachment, []).append(session.connection_id)
+        frame = encode_message(message)
         stream = None if isinstance(message, SessionAccepted | Redirect) else job_id
         for attachment, group in connection_ids.items():
             attachment.aggregator.link.send(messages.Deliver(group, frame, stream), len(frame))

@@ -81,6 +81,8 @@ class GlobalModel:
         self._arrays = dict(sorted(arrays.items()))
         for array in self._arrays.values():
             array.flags.writeable = False
+        # By pending count. The leader asks in every poll.
+        self._overlaps: dict[int, bool] = {}
 
     @property
     def job(self) -> JobSpec:
@@ -202,6 +204,11 @@ class GlobalModel:
         return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
 
     def can_overlap(self, pending_count: int) -> bool:
+        if pending_count not in self._overlaps:
+            self._overlaps[pending_count] = self._decide_overlap(pending_count)
+        return self._overlaps[pending_count]
+
+    def _decide_overlap(self, pending_count: int) -> bool:
         if pending_count and self.task.length > MAX_OVERLAPPING_VALUE_COUNT:
             return False
         if self.job.clips_patients and pending_count * _ROUNDS_PER_PENDING_ROUND > self.job.rounds:

@@ -97,9 +97,10 @@ def _decompress_values(stream: memoryview, length: int, width: int) -> IntegerVe
     planes = np.frombuffer(content, np.uint8).reshape(width, length)
     total: IntegerVector = np.empty(length, (np.int8, np.int16, np.int32)[width - 1])
     for start in range(0, length, BLOCK_ELEMENTS):
-        codes = planes[-1, start : start + BLOCK_ELEMENTS].astype(np.int32)
+        # Unsigned arithmetic in the result's own width is several times faster than in 32 bits.
+        codes = planes[-1, start : start + BLOCK_ELEMENTS].astype(f"u{total.itemsize}")
         for plane in planes[-2::-1, start : start + BLOCK_ELEMENTS]:
             codes <<= 8
             codes |= plane
-        total[start : start + BLOCK_ELEMENTS] = (codes >> 1) ^ -(codes & 1)
+        total[start : start + BLOCK_ELEMENTS] = ((codes >> 1) ^ -(codes & 1)).view(total.dtype)
     return total

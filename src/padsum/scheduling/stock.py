@@ -4,11 +4,11 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from padsum.errors import PadsumError
 from padsum.masking.layout import Layout
@@ -75,18 +75,24 @@ class _Reservation:
     group_bytes: Mapping[str, float]
     ended_at: float = math.inf
 
-    def get_debits(self, hospital_id: int, peer_ids: Indexes, is_split: Mask | None) -> Floats:
+    def get_debits(self, hospital_ids: Indexes | int, peer_ids: Indexes, is_split: Mask | None) -> Floats:
         """Return the bytes by direction. `is_split` is None if no link is."""
-        rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
+        indexes = np.ravel_multi_index((hospital_ids, peer_ids), self.has_pad.shape[1:], mode="clip")
         pad_bytes = self.pad_bytes if is_split is None else np.where(is_split, self.split_pad_bytes, self.pad_bytes)
-        return np.multiply(rows.take(peer_ids, axis=1, mode="clip"), pad_bytes, dtype=np.float64)
+        return np.multiply(self.has_pad.reshape(2, -1).take(indexes, axis=1), pad_bytes, dtype=np.float64)
+
+
+def _assign_debits(debits: Floats, is_split: Mask) -> Floats:
+    """Convert debits by direction to debits by pool."""
+    peer_debits = debits[1] * is_split
+    return np.array([debits[0] + debits[1] - peer_debits, peer_debits])
 
 
 class _ReportedLinks:
     """One hospital's links to higher-numbered peers.
 
     Row 0 of `pool_bytes` is what this hospital can send. Row 1 is what only the peer can send, on a link that
-    `is_split`; otherwise both ends draw from row 0.
+    `is_split`; otherwise both ends draw from row 0. The arrays may be views of _MergedLinks, so they change in place.
     """
 
     def __init__(self, peer_ids: Indexes) -> None:
@@ -100,7 +106,7 @@ class _ReportedLinks:
         self.peak_rates = np.zeros(len(peer_ids))
         self.usages_s = np.zeros(len(peer_ids))
         # Whether `pool_bytes` is a measurement without debits, from which growth and decay can be derived.
-        self._is_measured = False
+        self.is_measured = False
         self._saturation_s = SATURATION_S
         self._baseline_at = np.zeros(len(peer_ids))
         self._baseline_bytes = np.zeros(len(peer_ids))
@@ -110,11 +116,6 @@ class _ReportedLinks:
         stock_bytes: Floats = self.pool_bytes[0] + self.pool_bytes[1]
         return stock_bytes
 
-    def subtract_debits(self, debits: Floats) -> None:
-        self.pool_bytes = np.maximum(self.pool_bytes - self._assign_debits(debits), 0)
-        self.usages_s += np.divide(debits[0] + debits[1], self.rates, out=0 * self.rates, where=self.rates > 0)
-        self._is_measured = False
-
     def record_report(
         self, values: Floats, is_split: Mask, debits: list[Floats], target_bytes: Floats | float, now: float
     ) -> None:
@@ -123,9 +124,9 @@ class _ReportedLinks:
         `debits` are those of the rounds that may have drawn their key before or after the sample. A hospital may stop
         buffering key above `target_bytes`, which has a row per direction, so a constant stock shows no capacity there.
         """
-        pool_bytes, rates, self.is_split = values[:2], values[2], is_split
+        pool_bytes, rates, self.is_split[:] = values[:2], values[2], is_split
         if debits:
-            min_bytes = pool_bytes - self._assign_debits(sum(debits[1:], debits[0]))
+            min_bytes = pool_bytes - _assign_debits(sum(debits[1:], debits[0]), is_split)
             pool_bytes = np.minimum(np.maximum(self.pool_bytes, min_bytes), pool_bytes)
         # A round needs both directions, so key that is left in one must not hide that the other has stopped growing.
         stock_bytes = total_bytes = pool_bytes[0] + pool_bytes[1]
@@ -133,7 +134,7 @@ class _ReportedLinks:
         if is_split.any():
             lowest_bytes = np.where(is_short, pool_bytes, pool_bytes.max(axis=0)).min(axis=0)
             stock_bytes = np.where(is_split, 2 * lowest_bytes, total_bytes)
-        if self._is_measured and not debits:
+        if self.is_measured and not debits:
             self._measure_decay(total_bytes, now)
             self._measure_growth(stock_bytes, rates, is_short[0] | is_short[1], now)
         else:
@@ -143,16 +144,11 @@ class _ReportedLinks:
         if exceeds_capacity.any():
             self._saturation_s = min(2 * self._saturation_s, MAX_SATURATION_S)
         self.peak_rates = np.maximum(self.peak_rates, rates)
-        self.pool_bytes, self.rates, self.reported_at, self._is_measured = pool_bytes, rates, now, not debits
-
-    def _assign_debits(self, debits: Floats) -> Floats:
-        """Convert debits by direction to debits by pool."""
-        peer_debits = debits[1] * self.is_split
-        return np.array([debits[0] + debits[1] - peer_debits, peer_debits])
+        self.pool_bytes[:], self.rates[:], self.reported_at, self.is_measured = pool_bytes, rates, now, not debits
 
     def _measure_decay(self, stock_bytes: Floats, now: float) -> None:
         if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
-            self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
+            self.decay_rates[:] = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
 
     def _measure_growth(self, stock_bytes: Floats, rates: Floats, is_short: Mask, now: float) -> None:
         elapsed_s = now - self._baseline_at
@@ -162,6 +158,35 @@ class _ReportedLinks:
         self.capacity_bytes[is_full] = stock_bytes[is_full]
         is_decided = has_grown | is_full
         self._baseline_at[is_decided], self._baseline_bytes[is_decided] = now, stock_bytes[is_decided]
+
+
+class _MergedLinks:
+    """The links of all `reports` in common arrays, so that a plan needs no NumPy call per hospital."""
+
+    def __init__(self, reports: Mapping[int, _ReportedLinks]) -> None:
+        self.reports = dict(reports)
+        self.link_counts = np.array([len(links.peer_ids) for links in reports.values()], np.intp)
+        self.hospital_ids = np.repeat(np.fromiter(reports, np.intp), self.link_counts)
+        self.peer_ids, self.is_split = self._merge_arrays("peer_ids"), self._merge_arrays("is_split")
+        self.pool_bytes, self.capacity_bytes = self._merge_arrays("pool_bytes"), self._merge_arrays("capacity_bytes")
+        self.rates, self.decay_rates = self._merge_arrays("rates"), self._merge_arrays("decay_rates")
+        self.usages_s = self._merge_arrays("usages_s")
+
+    def subtract_pads(self, reservation: _Reservation) -> None:
+        debits = reservation.get_debits(self.hospital_ids, self.peer_ids, self.is_split)
+        np.maximum(self.pool_bytes - _assign_debits(debits, self.is_split), 0, out=self.pool_bytes)
+        self.usages_s *= USAGE_DECAY_FACTOR
+        self.usages_s += np.divide(debits[0] + debits[1], self.rates, out=0 * self.rates, where=self.rates > 0)
+        for hospital_id in self.reports.keys() & reservation.member_ids:
+            self.reports[hospital_id].is_measured = False
+
+    def _merge_arrays(self, name: str) -> NDArray[Any]:
+        """Concatenate the reports' arrays `name`, and replace each by its view of the result."""
+        parts = self.reports.values() or [_ReportedLinks(np.zeros(0, np.intp))]
+        merged: NDArray[Any] = np.concatenate([getattr(links, name) for links in parts], axis=-1)
+        for links, view in zip(parts, np.split(merged, self.link_counts.cumsum()[:-1], axis=-1), strict=True):
+            setattr(links, name, view)
+        return merged
 
 
 class StockTable:
@@ -175,6 +200,7 @@ class StockTable:
         self.buffers = BufferTable()
         self.latencies = LatencyTable()
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
+        self._merged_links = _MergedLinks({})
         self._reported_at: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
         self._reservations: dict[int, _Reservation] = {}
@@ -263,13 +289,10 @@ class StockTable:
         group_bytes = self.groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
         reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
         self._reservations[round_id] = reservation
-        for reported in self._links_by_reporter.values():
-            reported.usages_s *= USAGE_DECAY_FACTOR
+        (links := self._merge_links()).subtract_pads(reservation)
         for hospital_id in layout.member_ids:
-            if links := self._links_by_reporter.get(hospital_id):
-                links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
             self._undrawn_round_ids[hospital_id].add(round_id)
-        total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
+        total_rate = float(links.rates.sum())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
 
     def end_round(self, round_id: int, now: float) -> None:
@@ -311,11 +334,10 @@ class StockTable:
     ) -> Network:
         """Return the links between the sorted `hospital_ids`, as the planner of `job` sees them."""
         count, hub_count = len(hospital_ids), self.count_hubs(hospital_ids)
-        reports = {row: links for row, i in enumerate(hospital_ids) if (links := self._links_by_reporter.get(i))}
         # Links to other hospitals go to an extra column, which is then dropped.
         positions = np.full(max(hospital_ids, default=0) + 2, count)
         positions[hospital_ids] = np.arange(count)
-        values = self._fill_matrices(reports, positions, (hub_count, count), now)
+        values = self._fill_matrices(positions, (hub_count, count), now)
         has_split_link = len(values) > 5
         ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
         rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
@@ -331,32 +353,27 @@ class StockTable:
         network = self.groups.add_groups(replace(network, usages_s=matrices[4]), job)
         return replace(network, is_split=matrices[5] > 0, imbalance_bytes=matrices[6]) if has_split_link else network
 
-    def _fill_matrices(
-        self, reports: Mapping[int, _ReportedLinks], positions: Indexes, shape: tuple[int, int], now: float
-    ) -> Floats:
-        """Return stock, rate, capacity, whether a link is reported, and its usage, for the rows of `reports`.
+    def _merge_links(self) -> _MergedLinks:
+        if self._merged_links.reports != self._links_by_reporter:
+            self._merged_links = _MergedLinks(self._links_by_reporter)
+        return self._merged_links
+
+    def _fill_matrices(self, positions: Indexes, shape: tuple[int, int], now: float) -> Floats:
+        """Return stock, rate, capacity, whether a link is reported, and its usage. `positions` is by hospital ID.
 
         If any link is split, two more matrices say which, and hold the imbalance.
         """
-        row_count, column_count = shape
-        if not reports:
-            return np.zeros((5, row_count, column_count + 1))
-        items = reports.values()
-        lengths = [len(links.peer_ids) for links in items]
-        columns = positions.take(np.concatenate([links.peer_ids for links in items]), mode="clip")
-        known = np.flatnonzero(columns < column_count)
-        rows, columns = np.repeat(list(reports), lengths)[known], columns[known]
-
-        def gather(name: str) -> Floats:
-            gathered: Floats = np.concatenate([getattr(links, name) for links in items], axis=-1).take(known, axis=-1)
-            return gathered
-
-        ages_s = [min(now - links.reported_at, self.max_report_age_s) + DRAW_DELAY_S for links in items]
-        pools = np.maximum(gather("pool_bytes") - gather("decay_rates") * np.repeat(ages_s, lengths)[known], 0)
-        layers = [pools[0] + pools[1], gather("rates"), gather("capacity_bytes"), 1.0, gather("usages_s")]
-        if (is_split := gather("is_split")).any():
+        (row_count, column_count), links = shape, self._merge_links()
+        rows, columns = positions.take(links.hospital_ids, mode="clip"), positions.take(links.peer_ids, mode="clip")
+        known = np.flatnonzero((rows < row_count) & (columns < column_count))
+        ages_s = [min(now - item.reported_at, self.max_report_age_s) + DRAW_DELAY_S for item in links.reports.values()]
+        decayed_bytes = (links.decay_rates * np.repeat(ages_s, links.link_counts))[known]
+        pools = np.maximum(links.pool_bytes.take(known, axis=1) - decayed_bytes, 0)
+        layers = [pools[0] + pools[1], links.rates[known], links.capacity_bytes[known], 1.0, links.usages_s[known]]
+        if (is_split := links.is_split[known]).any():
             layers += [is_split, (pools[1] - pools[0]) * is_split]
-        values, indexes = np.zeros((len(layers), row_count, column_count + 1)), rows * (column_count + 1) + columns
+        values = np.zeros((len(layers), row_count, column_count + 1))
+        indexes = rows[known] * (column_count + 1) + columns[known]
         for matrix, layer in zip(values, layers, strict=True):
             matrix.reshape(-1)[indexes] = layer
         return values
