@@ -7,7 +7,7 @@ The wait was two cycles, and the cycle contained the wait. The guard against tha
 
 **Decision.** The scheduler measures the failures per second between rounds; those that rounds cause do not count, since waiting does outlast them.
 A round waits for its quorum only if the expected returns, less the failures meanwhile, reach it. The value of any further wait is net of those failures too.
-The time spent waiting for failed sites no longer counts towards the next wait, which replaces the guard.
+The time spent waiting for failed sites no longer counts towards the next wait, which replaces the guard. That cost `crashes` 5%, and now [holds only for futile waits](losses-against-0.4.0.md).
 
 Single runs of 50 to 60 s, partly side by side, on a 32-core AMD EPYC at a load of 23 to 35:
 

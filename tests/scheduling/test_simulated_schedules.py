@@ -11,7 +11,7 @@ from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
 from padsum.scheduling.decisions import WaitCause
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.simulation import Dropouts, Environment, Outages, Simulation
+from padsum.scheduling.simulation import AFTER_KEY_FETCH, DURING_UNMASK, Dropouts, Environment, Outages, Simulation
 
 FIVE_DROPOUTS = (Dropouts(5),)
 
@@ -153,6 +153,13 @@ def test_dropouts_miss_at_most_one_fast_round():
 
     assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 32
     assert len(simulation.rounds) >= 90
+
+
+def test_wait_that_brings_failed_sites_back_is_not_cut_short():
+    """Each round fails five sites for nearly 3 s, so the rounds wait for them in most of their cycle."""
+    dropouts = (Dropouts(3, (AFTER_KEY_FETCH,), 2.7), Dropouts(2, (DURING_UNMASK,), 3.0))
+    simulation = simulate(Environment(create_rates(rate=20_000), round_s=0.35, dropouts=dropouts), 100)
+    assert get_updates_per_hour(simulation) > 83_000
 
 
 def test_large_federation_rotates_a_subset_of_holders():

@@ -80,9 +80,10 @@ class ReadinessPolicy:
         self.ready_fraction = UP_FRACTION
         self.required_count = 0
         self.churn = ChurnMeter(table)
-        # The part of `cycle_s`, and that of the current cycle, in which rounds waited only for failed hospitals.
-        self._mean_failure_wait_s = self._failure_wait_s = 0.0
-        self._awaits_failed_since = math.inf
+        # The part of `cycle_s`, and that of the current cycle, in which rounds waited only for failed hospitals after
+        # the number of those had last reached a new minimum.
+        self._mean_futile_wait_s = self._futile_wait_s = 0.0
+        self._awaits_failed_since = self._min_failed_count = math.inf
         self._table = table
         self.settings = settings
         self._opened_at = -math.inf
@@ -91,8 +92,8 @@ class ReadinessPolicy:
 
     @property
     def grace_s(self) -> float:
-        """How long a round that could open waits for failed hospitals. Such waits do not lengthen the next one."""
-        busy_s = self.cycle_s - self.settings.interval_s - self._mean_failure_wait_s
+        """How long a round that could open waits for failed hospitals. A futile wait does not lengthen the next one."""
+        busy_s = self.cycle_s - self.settings.interval_s - self._mean_futile_wait_s
         return max(OVERDUE_FACTOR * busy_s, self.settings.straggler_timeout_s)
 
     def get_deadline(self, requires_full_participation: bool) -> float:
@@ -113,12 +114,12 @@ class ReadinessPolicy:
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
             self._add_failure_wait(now)
-            wait_s = max(cycle_s - max(now - self._opened_at - self._failure_wait_s, min_cycle_s), 0)
+            wait_s = max(cycle_s - max(now - self._opened_at - self._futile_wait_s, min_cycle_s), 0)
             self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
             self.cycle_s += (max(cycle_s, self.settings.interval_s) - self.cycle_s) / self.sample_count
-            self._mean_failure_wait_s += (wait_s - self._mean_failure_wait_s) / self.sample_count
+            self._mean_futile_wait_s += (wait_s - self._mean_futile_wait_s) / self.sample_count
         self.churn.end_sample(now)
-        self._failure_wait_s, self._awaits_failed_since = 0.0, math.inf
+        self._futile_wait_s, self._awaits_failed_since, self._min_failed_count = 0.0, math.inf, math.inf
         self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
 
     def record_collection(self, duration_s: float) -> None:
@@ -185,7 +186,7 @@ class ReadinessPolicy:
                 self.required_count = min(max(math.ceil(UP_FRACTION * connected_count), min_count), connected_count)
         if ready_count < self.required_count:
             if not (is_awaited & ~has_failed).any():
-                self._awaits_failed_since = now
+                self._start_failure_wait(now)
             ends_at = awaited_until[is_awaited]
             return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)
         is_preparing = (states == HospitalState.TRAINING) | (is_connected & np.isinf(rows["invited_at"]))
@@ -210,7 +211,7 @@ class ReadinessPolicy:
         if not (gained_count := int(values.argmax())):
             return None
         if not training_counts[gained_count]:
-            self._awaits_failed_since = now
+            self._start_failure_wait(now)
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
 
@@ -227,9 +228,18 @@ class ReadinessPolicy:
         required_count = math.ceil(PACED_READY_FRACTION * (ready_count + np.count_nonzero(is_awaited)))
         return Delay(is_awaited, ends_at, ends_at, required_count) if ready_count < required_count else None
 
+    def _count_failed_hospitals(self) -> int:
+        return int(np.count_nonzero(np.isfinite(self._table.rows["failed_at"]) & self._table.is_in_cohort))
+
+    def _start_failure_wait(self, now: float) -> None:
+        self._awaits_failed_since = now
+        self._min_failed_count = min(self._min_failed_count, self._count_failed_hospitals())
+
     def _add_failure_wait(self, now: float) -> None:
-        self._failure_wait_s += max(now - self._awaits_failed_since, 0)
+        self._futile_wait_s += max(now - self._awaits_failed_since, 0)
         self._awaits_failed_since = math.inf
+        if self._futile_wait_s and (failed_count := self._count_failed_hospitals()) < self._min_failed_count:
+            self._futile_wait_s, self._min_failed_count = 0.0, failed_count
 
     def select_deferred(
         self, states: States, safe_count: int, usual_upload_s: float, max_upload_s: float, now: float
