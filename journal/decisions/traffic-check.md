@@ -123,3 +123,6 @@ Each planted error of the short test now runs only the check that must report it
 
 1. Seed 41105: `padsum restart` ended in a `KeyError` when `resize-coordinators` retired two coordinators that it had not restarted yet. No data was at risk. It now omits them.
    The same run showed a mistake of the checker: under the harness, a retired coordinator exits with 1, not 2.
+2. Simulation seed 7100034 with `--recovery`, at 76870cbd: no round within 24.9 s. The first guess was the scheduler, since a fifth of the links were dead.
+   In fact a random wall clock had dated an absent disk's lost round (2.95e9) after the recovery (2.41e9), so the replicas asked for the second `padsum recover` that `replication.md` describes.
+   The other modes' operator gives it, and the recovery property's did not. It now does, within the same timeout; that seed then resumes after 4 s.
