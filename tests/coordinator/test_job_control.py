@@ -8,11 +8,12 @@ from padsum.coordinator import requests
 from padsum.coordinator.models import summarize_job
 from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
-from padsum.learning.model import create_model, sign_update
+from padsum.learning.model import create_model, load_model, sign_update
 from padsum.protocol import log
 from padsum.protocol.messages import BudgetReport
 from padsum.replication.errors import BlobUnavailableError
 from tests.protocol.test_log import close_round
+from tests.support.learning import advance_to, build_job
 from tests.support.terms import HOSPITAL_COUNT, MemoryLog, create_job, run_term, start_job
 
 NO_PRIVACY = PrivacySettings(enabled=False)
@@ -219,6 +220,16 @@ async def test_budget_check_covers_only_the_cohort_and_counts_queued_jobs():
             replies.append(await control.start_job(requests.StartJob(model.serialize(), is_dry_run=True)))
     assert [(reply.status, len(reply.warnings)) for reply in replies] == [("queued", 1), ("queued", 0)]
     assert memory_log.state.index == index
+
+
+async def test_dry_run_shows_that_the_job_reuses_the_feature_statistic():
+    source, model = advance_to(create_model(build_job()), "training"), create_model(build_job(), job_number=1)
+    assert model.progress.kind == "centering"
+    with mock.patch("padsum.coordinator.job_control.attach_statistic", return_value=model.reuse_statistic(source)):
+        async with run_term(memory_log := MemoryLog()) as control:
+            reply = await control.start_job(requests.StartJob(model.serialize(), is_dry_run=True))
+    assert load_model(reply.model).progress.kind == "training"
+    assert not memory_log.state.jobs
 
 
 async def test_budget_check_follows_each_data_set_with_stable_patient_ids():

@@ -96,7 +96,7 @@ class JobControl:
         model = await attach_statistic(self._archive, model)
         warnings += describe_partial_release(model, self.term.leader.sessions.roster.hospital_ids)
         if request.is_dry_run:
-            return requests.StartedJob(self._choose_first_status(notes), b"", warnings, notes)
+            return _build_reply(self._choose_first_status(notes), model, warnings, notes)
         summary = await asyncio.to_thread(summarize_job, model, number, model.job.name)
         logged_numbers = {job.number for job in await self._archive.list_jobs()}
         state = self.term.leader.state
@@ -109,7 +109,7 @@ class JobControl:
         with self._hold_status(model.job_id, status):
             body = JobChanged(status, model.digest, True, model.job_id, summary, request.schedule)
             await self.term.commit_change(body, model)
-        return requests.StartedJob(status, b"" if model.statistic is None else model.serialize(), warnings, notes)
+        return _build_reply(status, model, warnings, notes)
 
     async def change_job(self, request: requests.JobChange, is_awaited: Callable[[], bool]) -> list[str]:
         """Return warnings."""
@@ -282,3 +282,7 @@ async def _retry_change(change_job: Callable[[str], Awaitable[None]], job_id: st
         is_expected = isinstance(error, OSError | PadsumError)
         logger.warning("cannot change job_id=%s yet: %s", job_id, error, exc_info=not is_expected)
         await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+def _build_reply(status: JobStatus, model: GlobalModel, warnings: list[str], notes: list[str]) -> requests.StartedJob:
+    return requests.StartedJob(status, b"" if model.statistic is None else model.serialize(), warnings, notes)
