@@ -18,7 +18,7 @@ from padsum.replication.health import (
     find_faults,
 )
 from padsum.replication.machine.recovery import describe_disk_wait
-from padsum.replication.messages import Degradation, LocalState, ReplicaHealthReport, Report
+from padsum.replication.messages import Degradation, Fault, LocalState, ReplicaHealthReport, Report
 from tests.support.statuses import create_status
 
 
@@ -66,6 +66,14 @@ def test_replica_is_degraded_only_beside_a_clearly_better_one(own, other, expect
 
     assert tracker.degradation == expected
     assert (not tracker.faults) == (expected == Degradation.NONE)
+
+
+def test_pending_move_is_not_hidden_by_the_loss_of_hospitals_that_follows_it():
+    move_fault, tracker = Fault("route", "it has moved"), FaultTracker()
+    measured = list(find_faults(build_health(client_count=0), [build_health()], 14, 2.0))
+    assert [fault.cause for _, fault in measured] == ["route"]
+    tracker.observe_faults([(Degradation.ROUTE, move_fault), *measured], FAULT_DELAY_S)
+    assert tracker.faults == {"route": move_fault}
 
 
 def test_stall_of_the_process_is_no_silence_of_etcd():

@@ -156,9 +156,11 @@ class FaultTracker:
         self.etcd_silence_s = min(silence_s, self.etcd_silence_s + tick_s)
 
     def observe_faults(self, findings: Iterable[tuple[Degradation, Fault]], tick_s: float) -> None:
-        """`findings` are from `find_faults`. A slow link counts at once, since a probe has already measured it."""
+        """The first of `findings` with each cause counts. A slow link does so at once: a probe has measured it."""
         previous_s, self._durations_s, lasting = self._durations_s, {}, []
         for degradation, fault in findings:
+            if fault.cause in self._durations_s:
+                continue
             self._durations_s[fault.cause] = duration_s = previous_s.get(fault.cause, 0.0) + tick_s
             if fault.cause == "link" or duration_s >= FAULT_DELAY_S:
                 lasting.append((degradation, fault))
