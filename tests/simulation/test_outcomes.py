@@ -1,10 +1,15 @@
-"""What an operator is told about a change of the job whose commit meets a failing disk."""
+"""What an operator is told about a change of the job whose commit meets a failing disk or a handover."""
+
+import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import HandOverLeadership
 from padsum.coordinator.requests import SetJobStatus
-from padsum.protocol.log import JobChanged
+from padsum.protocol.log import JobChanged, JobScheduled
 from padsum.replication.errors import ReplicationError
+from padsum.transport.rpc import NotLeaderError
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 from tests.support.latest_job import get_job_coordinator
 
@@ -87,5 +92,37 @@ def test_change_that_the_followers_have_committed_succeeds_although_the_leaders_
         leader.disk.latency_s = 0.001
         leader.stop()
         leader.start()
+
+    simulation.run(run_faults)
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.03, 0.04, 0.05, 0.06])
+def test_change_during_a_handover_is_committed_or_left_to_the_next_leader(simulation, delay_s):
+    def run_faults(simulation):
+        leader, *_ = run_until_healthy(simulation)
+        leadership, outcomes = leader.coordinator.replica.get_round_leadership(), []
+        job_id = leader.term.leader.state.latest_job_id
+
+        async def change_weight(*_):
+            await asyncio.sleep(delay_s)
+            await term.commit_change(JobScheduled(job_id, "running", replace(schedule, weight=2.0)))
+
+        async def send_request():
+            try:
+                await leader.coordinator.operators.handle_request(SetJobStatus("running"))
+                outcomes.append(2.0)
+            except NotLeaderError:
+                outcomes.append(schedule.weight)
+
+        term, schedule = leader.term, leader.term.leader.state.get_job(job_id).schedule
+        # The simulated job has no real model, which the other changes need.
+        leader.coordinator.operators.get_job_control(term)._set_status = change_weight
+        run_until_sent(simulation, "Open")
+        for request in (send_request(), leader.handle_operator_request(HandOverLeadership())):
+            leader.process.start(request, may_return=True)
+        run_until(simulation, lambda: outcomes and leadership.is_lost)
+        run_until(simulation, lambda: any(machine.term for machine in simulation.coordinators))
+        successor, *_ = run_until_healthy(simulation)
+        assert [successor.term.leader.state.get_job(job_id).schedule.weight] == outcomes
 
     simulation.run(run_faults)

@@ -30,7 +30,8 @@ SIGNER = Signer(bytes(32))
 class MemoryLog:
     """Acts as both the RoundReplica and its RoundLeadership. Reads and commits of a blob wait for its `gates` event."""
 
-    is_lost = is_handing_over = False
+    is_lost = is_handing_over = is_drained = False
+    pending_change_count = 0
     model_problem = None
 
     def __init__(self):

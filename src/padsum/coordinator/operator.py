@@ -36,7 +36,12 @@ from padsum.protocol.operators import compute_key_digest, get_common_name, is_re
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
 from padsum.protocol.signing import verify_signature
 from padsum.replication import messages
-from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
+from padsum.replication.errors import (
+    ChangeNotProposedError,
+    LeadershipLostError,
+    ReplicationError,
+    StorageUnavailableError,
+)
 from padsum.replication.stalls import run_unless_stalled
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
@@ -213,7 +218,10 @@ class OperatorService:
         if isinstance(request, requests.LeaderRequest):
             # Any log can take a roster, and a removal or revocation must not wait for the hospitals.
             term = await self._confirm_term(allows_unverified_log=isinstance(request, requests.ChangeRoster))
-            return await self._handle_leader_request(term, request, is_awaited)
+            try:
+                return await self._handle_leader_request(term, request, is_awaited)
+            except ChangeNotProposedError as error:
+                raise NotLeaderError(str(error)) from None
         match request:
             case requests.GetStatus(include_links, job_id):
                 return await self.get_status(include_links, job_id)

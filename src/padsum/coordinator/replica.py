@@ -68,6 +68,8 @@ class RoundLeadership:
         self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
         # Once `is_handing_over` is set, no further round is opened.
         self.is_handing_over = self.has_active_rounds = False
+        # A handover waits for the changes that are being committed. Once `is_drained` is set, further ones wait for it.
+        self.pending_change_count, self.is_drained = 0, False
         self.conflict: str | None = None
         self._leadership, self._witnesses, self._create_entry = leadership, witnesses, create_entry
         # Keep the concurrent commits of each job in the order of their calls.
@@ -425,12 +427,15 @@ class RoundReplica(Replica[Entry, LogState]):
         cause = self._faults.degradation.name.lower() if self._faults.degradation else "a request or a stop"
         logger.warning("handing the leadership over to coordinator-%s (cause: %s)", leadership.successor_id, cause)
         term.is_handing_over = True
-        await self._polled.wait_until(lambda: leadership.successor_id is None or not term.has_active_rounds)
+        await self._polled.wait_until(
+            lambda: leadership.successor_id is None or not (term.has_active_rounds or term.pending_change_count)
+        )
         if leadership.successor_id is not None:
+            term.is_drained = True
             await self.memory.send_state(leadership.successor_id)
             leadership.mark_drained()
         await self._polled.wait_until(lambda: leadership.successor_id is None)
-        term.is_handing_over = False
+        term.is_handing_over = term.is_drained = False
 
     def _has_heard_all_voters(self, since: float) -> bool:
         """Return whether there is a leader, and each other voter has reported as a member from `since` on."""

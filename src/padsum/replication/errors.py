@@ -12,6 +12,10 @@ class LeadershipLostError(ReplicationError):
     """The term has ended. An entry that was being committed may or may not be in the log."""
 
 
+class ChangeNotProposedError(LeadershipLostError):
+    """The term has ended before the change was proposed, so the next leader may get it again."""
+
+
 class StorageUnavailableError(ReplicationError):
     """Nothing was committed, and the term continues. The same call may be repeated later."""
 
