@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import threading
 
 import pytest
@@ -11,18 +12,18 @@ from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.coordinator.requests import GetLatestRoster
 from padsum.operations.backup import _list_possible_holders
-from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.operations.client import STATUS_TIMEOUT_S, CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.recovery import describe_loss, plan_recovery
 from padsum.protocol.roster import SignedRoster
-from padsum.transport.tls import create_server_context
+from padsum.transport.tls import Address, create_server_context
 from tests.support.events import EventList
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 
 @contextlib.asynccontextmanager
-async def start_coordinators(directory, hung_method):
+async def start_coordinators(directory, hung_method=None):
     """Yield an OperatorClient. Coordinator 2 hangs in `hung_method` of its SegmentFiles while it opens its log."""
     released, tasks = threading.Event(), []
     with PortAllocator() as port_allocator:
@@ -31,7 +32,7 @@ async def start_coordinators(directory, hung_method):
             for key in range(3):
                 config = load_coordinator_config(directory / f"coordinator-{key}")
                 coordinator = Coordinator(config, EventList(), CoordinatorEnvironment())
-                if key == 2:
+                if key == 2 and hung_method:
                     setattr(coordinator.replica._store.segments, hung_method, released.wait)
                 tasks.append(asyncio.create_task(coordinator._serve(create_server_context(config.credentials))))
             async with OperatorClient(load_operator_config(directory)) as client:
@@ -79,3 +80,15 @@ async def test_slow_request_names_the_awaited_coordinator(tmp_path, monkeypatch,
         request = tasks.create_task(client.get_log_summaries())
         await wait_until_async(has_warned, "the client warned")
         request.cancel()
+
+
+async def test_call_awaits_name_lookups_that_outlast_its_timeout(tmp_path, monkeypatch):
+    async def resolve_name(host, port, **_):
+        await asyncio.sleep(STATUS_TIMEOUT_S + 0.5)
+        return [(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", ("127.0.0.1", port))]
+
+    async with start_coordinators(tmp_path) as client:
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+        for coordinator in client.coordinators.values():
+            coordinator.set_address(Address("coordinator.test", coordinator.address.port))
+        assert await client.call_all(GetLatestRoster(), SignedRoster)

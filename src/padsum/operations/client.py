@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import warnings
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from typing import Self, TypeVar
 
 import msgspec
@@ -37,6 +38,7 @@ from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationSt
 from padsum.replication.records import LogPosition
 from padsum.storage import create_directory, write_durably
 from padsum.transport.proxy import use_proxy
+from padsum.transport.resolver import wait_for_abandoned_lookups
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RemoteError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import apply_roster
 from padsum.transport.tls import Identity, create_client_context
@@ -227,10 +229,16 @@ class OperatorClient:
         timeout_s: float = STATUS_TIMEOUT_S,
     ) -> dict[int, Reply]:
         """Return the replies by coordinator ID, or at once and alone one that `is_sufficient`. Raise if none comes."""
-        while await self._follow_roster(
-            replies := await self._call_each(request, reply_type, is_sufficient, timeout_s)
-        ):
-            pass
+        call_each = partial(self._call_each, request, reply_type, is_sufficient, timeout_s)
+        try:
+            replies = await call_each()
+        except CoordinatorsUnavailableError:
+            # A slow resolver can take longer than `timeout_s`, as when its first name server is down.
+            if not await wait_for_abandoned_lookups():
+                raise
+            replies = await call_each()
+        while await self._follow_roster(replies):
+            replies = await call_each()
         return replies
 
     async def _call_each(

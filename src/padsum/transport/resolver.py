@@ -1,6 +1,7 @@
 """Name lookups that outlive the caller's timeout, which may be shorter than a slow resolver's reply."""
 
 import asyncio
+import contextlib
 import socket
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -37,3 +38,12 @@ async def resolve_address(address: Address) -> list[Any]:
     await asyncio.wait([lookup])
     forget_lookup()
     return list(lookup.result())
+
+
+async def wait_for_abandoned_lookups() -> bool:
+    """Wait for the lookups whose callers have timed out. Return whether one has a result for the next attempt."""
+    lookups = list(_lookups_by_loop.get(asyncio.get_running_loop(), {}).values())
+    for lookup in asyncio.as_completed(lookups):
+        with contextlib.suppress(OSError):
+            return bool(await lookup)
+    return False
