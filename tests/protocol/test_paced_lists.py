@@ -1,10 +1,12 @@
 """A paced round spends the spare time of its interval on a full list."""
 
+import numpy as np
 import pytest
 
 from padsum.protocol.hospital.effects import DrawPads, FetchPads
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Upload
+from padsum.scheduling.stock import LinkStock
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
 
 INTERVAL_S = 20.0
@@ -72,3 +74,27 @@ def test_key_servers_get_the_time_of_a_slow_hospital(interval_s, expected_timeou
     timeouts_s = set()
     wait_for_first_save(RecordingScript(interval_s=interval_s))
     assert timeouts_s == {(DrawPads, expected_timeout_s), (FetchPads, expected_timeout_s)}
+
+
+class FailedLinksScript(Script):
+    """The links of `failed_ids` report no key, as after a timeout of their key server."""
+
+    failed_ids = frozenset()
+
+    def read_stock(self, hospital_id, peer_ids):
+        is_working = np.array([self.failed_ids.isdisjoint({hospital_id, key}) for key in peer_ids])
+        return LinkStock(1e8 * is_working, 1e7 * is_working)
+
+
+@pytest.mark.parametrize(("recovery_time", "expected_count"), [(121, HOSPITAL_COUNT), (999, HOSPITAL_COUNT - 2)])
+def test_short_plan_awaits_failed_links_once(recovery_time, expected_count):
+    script = FailedLinksScript(interval_s=60.0)
+    script.run_for(110)
+    script.failed_ids = frozenset({14, 15})
+    script.run_for(min(recovery_time, 190) - script.now)
+    script.failed_ids = frozenset()
+    script.run_for(190 - script.now)
+    _, _, delayed_entry, next_entry = (entry for entry in script.entries if isinstance(entry.body, RoundSaved))
+    assert len(delayed_entry.body.participant_ids) == len(next_entry.body.participant_ids) == expected_count
+    assert delayed_entry.wall_time < 128
+    assert next_entry.wall_time < 182

@@ -1,7 +1,7 @@
 import pytest
 
 from padsum.scheduling.network import list_pads
-from tests.scheduling.test_scheduler import HOSPITAL_IDS, create_scheduler, plan_layout
+from tests.scheduling.test_scheduler import HOSPITAL_IDS, create_scheduler, plan_layout, report_stock
 
 
 @pytest.mark.parametrize(
@@ -19,7 +19,11 @@ def test_slow_links_are_used_if_they_do_not_delay_the_job_or_it_needs_them(
 ):
     scheduler = create_scheduler(interval_s=interval_s)
     scheduler.availability.set_members(HOSPITAL_IDS, 0, cohort_ids)
-    for hospital_id in range(slow_count):
-        scheduler.stock.latencies.set_latencies(hospital_id, dict.fromkeys(range(hospital_id + 1, 40), latency_s))
-    sender_ids, recipient_ids = list_pads(plan_layout(scheduler, 0))
+    # A paced plan without the slow hospitals first awaits them for `straggler_timeout_s`.
+    for now in (0, scheduler.settings.straggler_timeout_s):
+        report_stock(scheduler, 1e7, now)
+        for hospital_id in range(slow_count):
+            scheduler.stock.latencies.set_latencies(hospital_id, dict.fromkeys(range(hospital_id + 1, 40), latency_s))
+        layout = plan_layout(scheduler, now)
+    sender_ids, recipient_ids = list_pads(layout)
     assert (min(*sender_ids, *recipient_ids) < slow_count) == uses_slow_links

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
 from padsum.scheduling.failures import WINDOW_ROUND_COUNT
+from padsum.scheduling.intervals import IntervalGrid
 from padsum.scheduling.network import Mask
 from padsum.scheduling.planner import MIN_PERIOD_S
 from padsum.scheduling.settings import MAX_RETRY_S, MAX_ROUND_TIMEOUT_S, RoundSettings
@@ -79,6 +80,8 @@ class ReadinessPolicy:
         # The share of the roster that must be ready. It rises while the lists are shorter than LISTED_FRACTION.
         self.ready_fraction = UP_FRACTION
         self.required_count = 0
+        # In the last decision: the contributing members that were neither disconnected, silent nor deferred.
+        self._responsive_count = 0
         self.churn = ChurnMeter(table)
         # The part of `cycle_s`, and that of the current cycle, in which rounds waited only for failed hospitals after
         # the number of those had last reached a new minimum.
@@ -167,6 +170,7 @@ class ReadinessPolicy:
         awaited_until = np.where(is_connected, np.maximum(awaited_until, overdue_at), awaited_until)
         is_awaited = (is_absent | is_connected) & ~is_deferred & (now < awaited_until)
         roster_count = _count_roster(states) - int(np.count_nonzero(is_deferred))
+        self._responsive_count = ready_count + int(np.count_nonzero(is_connected & ~is_deferred))
         has_failed, failure_rate = np.isfinite(rows["failed_at"]), self.churn.get_rate(now)
         self._add_failure_wait(now)
 
@@ -214,6 +218,18 @@ class ReadinessPolicy:
             self._start_failure_wait(now)
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
+
+    def get_short_plan_deadline(
+        self, contributor_count: int, last_count: float, key_ready_at: float, grid: IntervalGrid
+    ) -> float:
+        """Return until when a plan with `contributor_count` is not opened, since a stock report or a link may return.
+
+        The last round had `last_count`, so a lasting failure delays one round. An unpaced round is not delayed.
+        """
+        if contributor_count >= get_full_size(int(min(self._responsive_count, last_count))):
+            return -math.inf
+        since = max(self._possible_since, key_ready_at)
+        return since + min(self.settings.straggler_timeout_s, (grid.get_end(since) - since) / 2)
 
     def _compute_quorum(self, roster_count: int, expected_count: int, min_count: int) -> int:
         quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
@@ -264,6 +280,11 @@ class ReadinessPolicy:
         window_s = np.sort(uploads_s[is_connected])[:safe_count].max(initial=window_s)
         is_deferred: Mask = ~is_due & (uploads_s > window_s)
         return is_deferred
+
+
+def get_full_size(member_count: int) -> int:
+    """Return how many of `member_count` hospitals a paced round spends its spare time on."""
+    return round(PACED_READY_FRACTION * member_count)
 
 
 def _count_roster(states: States) -> int:
