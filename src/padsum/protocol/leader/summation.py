@@ -235,11 +235,11 @@ class Summation(Listing):
         return effects + self._discard_sums(result, now)
 
     def _merge_sums(self, encoded_sums: list[bytes]) -> bytes:
-        """Return b"" if one of them is malformed."""
+        """Empty `encoded_sums`, which frees the leader's own. Return b"" if one of them is malformed."""
         total = MaskedSum(self._coder)
         try:
-            for encoded_sum in encoded_sums:
-                total.merge_partial_sum(encoded_sum)
+            while encoded_sums:
+                total.merge_partial_sum(encoded_sums.pop())
         except FieldError:
             return b""
         return total.encode()
