@@ -24,7 +24,25 @@ With 12 hospitals, an unpaced job of 12 million parameters ran beside one of 150
 | On the loop | 38, 33, 42 | 2.8, 3.9, 2.0 | 73%, 64%, 84% | 19, 16, 22 |
 | In threads | 43, 42, 44 | 2.0, 2.3, 1.4 | 84%, 84%, 82% | 17, 14, 23 |
 
-The coordinators still add and merge uploads on their loops, which is the likely cause of the remaining misses.
+At that time the coordinators still added and merged uploads on their loops.
+
+### At coordinators and aggregators
+
+Each large round has a queue of calculations, which run one at a time in a thread: adding an upload, encoding a partial sum, merging the partial sums, and verifying responses.
+Only they touch the round's sum, so it needs no lock. A small round's calculations run at once, in the same code.
+
+| Question | Chosen | Rejected, none of them built |
+|---|---|---|
+| What waits at an aggregator | That hospital's later messages of the same job | The whole connection: small jobs would wait for every queued upload. Nothing: a `Status` could overtake an upload, which the leader would then charge to the wrong data set |
+| When the leader hears of an upload | After its verification. Until then the hospital counts as sending | At once: a faulty upload would be listed, and cost a resend of all uploads at that aggregator |
+| When uploads are added | On arrival | All after the list, as a pure function: simpler, but it decodes each twice and puts the whole sum on the critical path |
+| The leader's own uploads | The same queue, and the upload phase waits for it | Through its own aggregator: resumed uploads and those of a quarantined aggregator would stay on the loop |
+
+The guess that this arithmetic caused all stalls was wrong. A thread that sampled the loop's stack during each delay, with 24 million parameters, showed 1.4 s in `Connection._write_records`:
+a peer that reads as fast as TLS encrypts never pauses the writer, so one call sent a whole snapshot. A connection now yields after 2 MiB. The histogram of a sum's magnitudes took 0.2 s, and moved into the decoding thread.
+
+At 86 million parameters, on 32 cores at a load of 130 to 165, the longest delay of a coordinator's loop was then 0.78 s, for cutting the first snapshot into parts, and 0.62 s within a round.
+What remains are copies: into and out of frames, and of a snapshot. That load allowed no comparison of the small job's punctuality before and after.
 
 ## Memory
 
@@ -56,7 +74,15 @@ since the links' timeouts grew only with the first round. They now grow with a l
 | 86 million, with it; the first round went through the leader | 1,134 | 2,388 in that round, and about 1,525 in the next | 1,796 |
 | 45 million, final | 691 | 848 | 1,094 |
 
-The final code has not run at 86 million. Scaled from 45 million, its leader takes 1,550 MB, and a follower with half of the uploads 2,010.
+On an idle machine, that code took 2,030 MB at the largest coordinator with 86 million. Encoding a partial sum had three temporary arrays of 2 bytes per symbol.
+The sum is now reduced in place, and its high bits are shifted straight into their bytes. The peak then moved to the leader's merge, which now frees its own partial sum before it encodes the total.
+
+| Peak RSS in MB, 12 hospitals, two saved rounds each | Hospital | Largest coordinator |
+|---|---|---|
+| 86 million, reduced in place | 1,176 | 1,956 |
+| 100 million, with both changes | 1,302 | 2,156 |
+
+The runs drew 123 and 102 MB of key per update, so their plans differed, and the rows do not isolate the last change.
 A model of 100 million parameters with Adam, 1.2 GB, was started, replicated, stored at a hospital and exported, without a round. Its start took the leader six copies; the request is now read without one of them.
 
 ## Limits

@@ -71,6 +71,12 @@ The scan takes 2 to 3 ms per segment of 540 KB, against 35 ms to decode and appl
 **Not fixed: each header repeats the costs of all ended jobs,** 131 KB of that segment after 100 jobs. Compression would only lower the slope. Referring to an earlier header would end
 the segments' independence, on which a start, a repair and this copy rely. The costs have to leave the log's state.
 
+| Way out | Why it was not taken |
+|---|---|
+| A file of ended jobs' costs, named by its digest in the header | The copy, the repair, backups and restores would each need it, and a replica without it must not lead |
+| One sum per site instead of each job's costs | A site's ledger is the maximum of its own and the logged cost for each job and data set. A maximum of sums can be lower than that |
+| zlib for the header | A damaged header is recomputed and must keep its size, which zlib does not promise between versions |
+
 ## What failed
 
 - Searching a frame for the previous hash, instead of decoding that field, gained nothing: 2.7 against 2.1 ms.
