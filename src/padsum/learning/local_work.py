@@ -205,8 +205,7 @@ def _compute_centering_values(
     """Only an encoder reads the parameters, which in a job's first round are the signed ones."""
     if model.job.image_size is None:
         layout = cast(CenteringLayout, encoding.build_statistic_layout(model.progress))
-        hides_case_mix = model.job.hospital_level != "off"
-        return compute_statistic_values(examples, weights, layout.column_count, hides_case_mix=hides_case_mix)
+        return compute_statistic_values(examples, weights, layout.column_count)
     inputs = select_inputs(model.job, examples)
     total = cast(GradientTrainer, trainer).sum_features(model.parameters, inputs, weights)
     if not np.isfinite(total).all():

@@ -7,14 +7,11 @@ import pytest
 from scipy.optimize import linprog
 from scipy.stats import chisquare
 
-from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.dataset import Examples
 from padsum.learning.feature_statistic import values
 from padsum.learning.feature_statistic.values import compute_statistic_values, draw_pairs
-from padsum.learning.job import PrivacySettings
-from padsum.learning.local_work import compute_result, compute_row_weights
-from padsum.learning.model import create_model
+from padsum.learning.local_work import compute_row_weights
 from padsum.learning.privacy.noise import NoiseSource
-from tests.support.learning import build_job
 
 
 def compute_values(examples, column_count):
@@ -46,10 +43,9 @@ def test_pairs_are_uniform_whatever_the_image_counts_and_missing_labels(monkeypa
 
 
 @pytest.mark.parametrize("fraction", [0, 0.3, 0.8, 1 - 2**-24])
-@pytest.mark.parametrize("hides_case_mix", [False, True])
-def test_one_more_pair_either_lengthens_the_window_or_moves_it_by_at_most_one(fraction, hides_case_mix):
+def test_one_more_pair_either_lengthens_the_window_or_moves_it_by_at_most_one(fraction):
     source = SimpleNamespace(draw_uniform=lambda count: np.full(count, fraction, np.float32))
-    windows = [values.choose_window(pair_count, source, hides_case_mix) for pair_count in range(8000)]
+    windows = [values.choose_window(pair_count, source) for pair_count in range(8000)]
     assert all(window.stop <= pair_count for pair_count, window in enumerate(windows))
     changes = {(new.start - old.start, new.stop - old.stop) for old, new in itertools.pairwise(windows)}
     assert changes <= {(0, 0), (0, 1), (1, 1)}
@@ -115,14 +111,6 @@ def test_one_sum_hides_the_prevalence_of_a_large_site_among_small_ones(large_cou
     sums = np.tile(large, 20) + generator.choice(small, (10_000, 39)).sum(axis=1) + generator.normal(0, 33, 10_000)
     deciles = np.tile(prevalences, 20)[np.argsort(sums)].reshape(10, -1)
     assert deciles.mean(axis=1).std() / deciles.std() < max_correlation
-
-
-@pytest.mark.parametrize(("level", "pair_count"), [("label", 150), ("off", 900)])
-def test_only_a_job_without_a_hospital_level_gets_all_pairs(level, pair_count):
-    train = Examples(np.random.default_rng(0).normal(size=(1800, 24)).astype("f"), np.zeros((1800, 1), np.int8))
-    model = create_model(build_job(privacy=PrivacySettings(hospital_level=level)))
-    moment = compute_result(model, Dataset("test", model.job.labels, train, train, train), None).values[25:]
-    assert moment.reshape(24, 24).trace() == pytest.approx(values.MOMENT_WEIGHT * pair_count / 2**0.5)
 
 
 @pytest.mark.parametrize("row_count", [0, 1])

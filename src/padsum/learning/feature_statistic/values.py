@@ -54,11 +54,7 @@ _BATCH_SIZE: Final = 512
 
 
 def compute_statistic_values(
-    examples: Examples,
-    weights: NDArray[np.float32],
-    column_count: int,
-    source: NoiseSource | None = None,
-    hides_case_mix: bool = True,
+    examples: Examples, weights: NDArray[np.float32], column_count: int, source: NoiseSource | None = None
 ) -> Floats:
     """Return `feature_count + 1` values for the center, then a moment with shape (feature_count, column_count).
 
@@ -71,8 +67,7 @@ def compute_statistic_values(
     center_values = limit_center_sum(np.append(total * FEATURE_WEIGHT, weights.sum(dtype=np.float64) * COUNT_WEIGHT))
     if not column_count:
         return center_values
-    pairs = draw_pairs(examples, source or NoiseSource(), hides_case_mix)
-    moment = sum_pair_products(examples.features, pairs, column_count)
+    moment = sum_pair_products(examples.features, draw_pairs(examples, source or NoiseSource()), column_count)
     return np.append(center_values, moment * MOMENT_WEIGHT)
 
 
@@ -82,7 +77,7 @@ def limit_center_sum(total: NDArray[np.floating]) -> Floats:
     return values * (CENTER_WEIGHT * MAX_CENTER_NORM / max(float(np.linalg.norm(values)), MAX_CENTER_NORM))
 
 
-def draw_pairs(examples: Examples, source: NoiseSource, hides_case_mix: bool = True) -> NDArray[np.intp]:
+def draw_pairs(examples: Examples, source: NoiseSource) -> NDArray[np.intp]:
     """Return row indices (pair, 2) with equal positive labels. No patient occurs twice.
 
     Class means and scanner offsets cancel in a pair's difference.
@@ -96,13 +91,13 @@ def draw_pairs(examples: Examples, source: NoiseSource, hides_case_mix: bool = T
     order = np.argsort(groups, kind="stable")
     rows, groups = rows[order], groups[order]
     second_indices = np.flatnonzero((np.arange(len(rows)) - np.searchsorted(groups, groups)) % 2)
-    second_indices = second_indices[choose_window(len(second_indices), source, hides_case_mix)]
+    second_indices = second_indices[choose_window(len(second_indices), source)]
     return np.column_stack([rows[second_indices - 1], rows[second_indices]])
 
 
-def choose_window(pair_count: int, source: NoiseSource, hides_case_mix: bool) -> slice:
-    max_count = max(math.ceil(pair_count / _PAIRS_PER_KEPT_PAIR), _ALWAYS_KEPT_PAIR_COUNT)
-    kept_count = min(pair_count, MAX_PAIR_COUNT, max_count if hides_case_mix else pair_count)
+def choose_window(pair_count: int, source: NoiseSource) -> slice:
+    kept_count = max(math.ceil(pair_count / _PAIRS_PER_KEPT_PAIR), _ALWAYS_KEPT_PAIR_COUNT)
+    kept_count = min(kept_count, MAX_PAIR_COUNT, pair_count)
     start = int(float(source.draw_uniform(1)[0]) ** _WINDOW_START_EXPONENT * (pair_count - kept_count + 1))
     return slice(start, start + kept_count)
 
