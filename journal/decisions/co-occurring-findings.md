@@ -55,8 +55,38 @@ Data with about three findings per image pays most (prevalences from 10% to 40%,
 
 [Pair contrasts](pair-contrast.md) are unchanged. They were within the aims, and a job without a statistic has no AUC to spare.
 
+## Results
+
+`benchmarks/weight_schedules.py --equal-sizes`, seeds from 8000, all rounds. Each cell is the highest of labels 0, 6 and 13 and of both estimates; liars forge for label 13. Earlier figures of that label are in parentheses, and the starred ones had higher weights.
+
+| Source, roster, seeds | Down for half | Two cohorts | Eight jobs, dropouts | Eight jobs, down for half | Liars |
+|---|---|---|---|---|---|
+| `0.02,0.3,0.3`, 40, 6 | 0.09 (0.13) | 0.21 (0.29) | 0.16 (0.27) | 0.23 (0.35) | 0.35 (0.50*) |
+| `0.02,0.3,0.3x384`, 40, 6 | 0.08 (0.21) | 0.22 (0.33) | 0.18 (0.38) | 0.23 (0.48) | 0.31 (0.58*) |
+| The same with 1 / n², label 13 | 0.20 | 0.34 | 0.34 | 0.45 | 0.42 |
+| `0.02,0.3x384`, 40, 3 | 0.10 | 0.18 | 0.19 | 0.30 | not run |
+| `0.02,0.3,0.3x384`, 16, 3 | 0.21 (0.34) | 0.55 | 0.36 | 0.41 | not run |
+| `0.02,0.3,0.3`, 12, 4 | 0.29 (0.37) | 0.57 | 0.43 | 0.47 | not run (0.71); 0.63 at W = 100 |
+| `0.02,0.3,0.3x384`, 12, 3 | 0.24 (0.38) | 0.62 | 0.42 | 0.47 | not run (0.74) |
+
+Standard errors are about 0.03, so 0.29 is not clearly below 0.3, and these seeds also chose W. One label has no image with several findings, so it was not measured again.
+
+## Gains that were tried
+
+The prototype again, against the final rules, with 2,500 patients. None was taken.
+
+| Change | AUC |
+|---|---|
+| The whitening's variance offset at 0.1 or 0.6; its damping halved or doubled; no margin on the signal | Within 0.002, with one label or 14, also with 150 patients |
+| K = 40 to 45 | +0.002 |
+| A norm of 1.5 with one label, where liars already reach their limit | +0.002 |
+| `"off"`: a step length of 1.8 or 4 instead of 2.7; `clip_norm` 1 (one seed) | Within 0.002 |
+| `"off"`: `max_hospital_weight` 3,000 instead of 1,000 | +0.013 |
+
+The last is a setting, and the manual names it. As a default it would also triple the norm that passes for a healthy sum and coarsen the statistics' step, neither of which was measured.
+
 ## What remains
 
 - A site of 100 patients hardly reaches W. The prototype gives its eight jobs 0.38, against 0.34 before, since K is higher. With 200 patients it gives 0.33 against 0.39.
-- A small cohort's evaluations and test round still exceed 0.4 over several jobs. Lower weights there leave most labels without an AUC ([small rosters](small-rosters.md)).
+- A small cohort's evaluations and test round still exceed 0.4 over eight jobs or two cohorts. Lower weights there leave most labels without an AUC ([small rosters](small-rosters.md)).
 - Label counts other than 1 and 14 were not measured.

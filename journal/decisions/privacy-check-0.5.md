@@ -45,7 +45,7 @@ AUCs are means of three paired seeds of the cohort of `benchmarks/joining.py` wi
 | **A quarter** | 0.03 | 0.09 | 0.03 | 0.36 | 0.27 | 0.722 | 0.734 |
 | A quarter, with overlapping classes | 0.23 | 0.18 | 0.14 | 0.29 | 0.41 | | |
 
-With a secret order, the kept pairs mostly come from one random class, whatever the prevalence. A rare class that comes first is still kept whole, and that cell stays above the aim of 0.3.
+With a secret order, the kept pairs mostly come from one random class, whatever the prevalence. A rare class that comes first is still kept whole, and that cell stayed above the aim of 0.3, until [a window at a secret offset](kept-pairs.md).
 A list of 26 gives 0.44 there, a roster of 12 gives 0.49, and 200 patients among 25 sites of 20 give 0.48 under the old rule and the new one.
 Sites of 500 patients pay most: 0.694 to 0.676 with three labels (one seed), which no longer beats nine in ten hospitals alone. Always keeping 150 pairs instead of 100 gave 0.684, but took the second and fourth cells to 0.33 and 0.44.
 A cap that follows the typical site's size would cost less, but needs an earlier round, whose result coordinators could forge.

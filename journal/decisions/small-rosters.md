@@ -48,3 +48,4 @@ They, the liars' last column and the AUCs below were measured with the rejected 
 
 With 16 hospitals, `benchmarks/joining.py` fell from 0.667 to 0.661, below the median hospital's 0.665. Eleven sites with synthetic images fell from 0.705 to 0.673. Twelve hospitals reach 0.922 on the X-rays.
 The bold cell misses its limit by 0.005. Rosters below 12, and jobs without the statistic, were not measured.
+A later [bound on images with several findings](co-occurring-findings.md) lowered the correct jobs' figures, and gave 16 hospitals their norm back.

@@ -81,8 +81,7 @@ An AUC of 0.74 needs a norm of 2.2 and K = 40.
 
 ## What remains
 
-- Eight jobs with the site down for half of each exceed 0.4 with many features and correlated labels, at every norm tried.
-- A column is compared with a mean of all classes, so it depends on how often other labels occur with its own, even if they are independent. In 0.4.0, independent labels cancelled exactly.
+- Eight jobs with the site down for half of each exceeded 0.4 at every norm tried, because a column depended on how often other labels occur with its own. [A bound on those images](co-occurring-findings.md) removed that, and replaced the norms above.
 - Rosters below 24 [lost their higher norms](small-rosters.md), so 16 hospitals gain nothing over training alone. Label counts other than 1 and 14 were not measured.
 - **Without a feature statistic there is no center,** and the synthetic images gave 0.60, where 0.4.0 had 0.70. Steering, and K = 128, reached at most 0.64. A center alone would give 0.71 with steering,
   but a center per job is what revealed 0.49 on the X-rays above. Such jobs now send [pair contrasts](pair-contrast.md), which read the model in any roster.

@@ -33,15 +33,11 @@ def federation():
 
 
 @pytest.mark.parametrize("coordinate_fraction", [1, 0.25])
-@pytest.mark.parametrize(
-    "share",
-    [0.75, pytest.param(0.9, marks=pytest.mark.xfail(reason="the moment omits pairs to hide a case mix", strict=True))],
-)
-def test_default_job_beats_most_hospitals_alone(federation, coordinate_fraction, share):
+def test_default_job_beats_three_in_four_hospitals_alone(federation, coordinate_fraction):
     sites, test = federation
     job = replace(build_job(sites[0], 24, 30), evaluation_interval=0, coordinate_fraction=coordinate_fraction)
     alone_aucs = joining.measure_ridge_aucs([site.train for site in sites], test)
-    assert measure_auc(train_model(job, sites), test) > np.quantile(alone_aucs, share)
+    assert measure_auc(train_model(job, sites), test) > np.quantile(alone_aucs, 0.75)
 
 
 def test_noisy_job_keeps_what_its_initial_model_has_learned(federation):

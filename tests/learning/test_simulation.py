@@ -80,11 +80,7 @@ def test_prevalences_of_large_hospitals_are_hidden_by_default(level, is_hidden):
     assert correlation < 0.3 if is_hidden else correlation > 0.55
 
 
-LOW_WEIGHT = pytest.mark.xfail(reason="the case-mix limits leave too little weight", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("min_defined_count", [5, pytest.param(13, marks=LOW_WEIGHT)])
-def test_fourteen_labels_train_and_one_without_positives_is_undefined(min_defined_count):
+def test_fourteen_labels_train_and_one_without_positives_is_undefined():
     dataset = build_dataset(8000, label_count=14)
     for examples in dataset.splits.values():
         examples.labels[:, 13] = 0
@@ -92,7 +88,7 @@ def test_fourteen_labels_train_and_one_without_positives_is_undefined(min_define
     model = simulate_job(job, dataset)[-1].model
     assert min(compute_test_aucs(model, dataset)[:13]) > 0.9
     is_defined = [label.auc is not None for label in model.progress.evaluations[-1].labels]
-    assert sum(is_defined) >= min_defined_count and not is_defined[13]
+    assert sum(is_defined) >= 5 and not is_defined[13]  # The limit on a case mix leaves too little weight for all.
     assert "unavailable" in format_history(model.progress).splitlines()[-5]
     plot = ElementTree.fromstring(draw_curve(model.progress))
     assert len(plot.findall("{*}circle")) == 4
