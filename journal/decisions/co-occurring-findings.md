@@ -71,6 +71,19 @@ Data with about three findings per image pays most (prevalences from 10% to 40%,
 
 Standard errors are about 0.03, so 0.29 is not clearly below 0.3, and these seeds also chose W. One label has no image with several findings, so it was not measured again.
 
+Whole simulated jobs on the fresh seeds 9100 to 9102, with this change and [the fewer pairs](kept-pairs.md). Each job's own noise moves its AUC by about 0.004.
+
+| Hospitals, labels, patients | Before | Now | Aim |
+|---|---|---|---|
+| 40, 14, 150 | | 0.617 | 0.62 |
+| 40, 14, 2,500 | 0.717 | 0.716 | 0.74 |
+| 40, 14, 20,000 | | 0.749 | 0.76 |
+| 40, 1, 2,500 | 0.735 | 0.723 | 0.75 |
+| 16, 14, 2,500 | | 0.657 | 0.69 |
+| `"off"`; without privacy | 0.763; not run | 0.763; 0.782 | 0.765; 0.78 |
+
+Forty real processes matched the simulation before these changes, at 0.713 on seeds from 9000, and were not run again.
+
 ## Gains that were tried
 
 The prototype again, against the final rules, with 2,500 patients. None was taken.
@@ -81,7 +94,7 @@ The prototype again, against the final rules, with 2,500 patients. None was take
 | K = 40 to 45 | +0.002 |
 | A norm of 1.5 with one label, where liars already reach their limit | +0.002 |
 | `"off"`: a step length of 1.8 or 4 instead of 2.7; `clip_norm` 1 (one seed) | Within 0.002 |
-| `"off"`: `max_hospital_weight` 3,000 instead of 1,000 | +0.013 |
+| `"off"`: `max_hospital_weight` 3,000 instead of 1,000 | +0.013, also in whole jobs |
 
 The last is a setting, and the manual names it. As a default it would also triple the norm that passes for a healthy sum and coarsen the statistics' step, neither of which was measured.
 
