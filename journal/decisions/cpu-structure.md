@@ -102,4 +102,28 @@ Three alternating runs of 100 s, four scenarios side by side on 8 virtual cores 
 | `site_churn` | 19,764; 29,700; 25,164 | 108,901; 103,285; 102,528 |
 | `field_network` | 107,172; 109,116; 108,792 at 203; 197; 191 | 102,168; 104,220; 102,348 at 166; 162; 165 |
 
-`field_network` has lost 6%, and the cause is unknown. `1779c881` gave 99,480 in a run of 60 s, so the loss may be older than the changes above.
+`field_network` lost 6%, mostly [to the rarer reports and polls above](losses-against-0.4.0.md).
+
+## A second look
+
+Both profiles come from a timer on the main thread's CPU clock, at a load of 110.
+
+**The leader of `jobs_unlimited_key`**, at only 2.5 rounds per second, in percent of its thread: decoding sums 11.5, planning and opening 13.6, advancing rounds 13.7,
+messages 15, of which stock reports have 5.3, sending 3.9, TLS and framing 5 without handshakes, replication about 10. No function has 2 by itself; zlib's compression has 1.8.
+Each follower used over half as much as the leader.
+
+| Change | Before | After | CPU time of |
+|---|---|---|---|
+| The links of all hospitals in common arrays | 1.24 ms | 0.30 ms | Reserving a round of 40 |
+| The same | 0.61 ms | 0.40 ms | The network for one decision |
+| A sum's bytes are decoded in their own width | 1.07 ms | 0.80 ms | 150,000 values, at the leader and at every hospital |
+
+These are medians of 200 alternating calls in one process.
+The leader also keeps `can_overlap` per model version, which had 0.6% of the profile. Together that is about 3% of the profile, so **the 10% that the target needs were not found**.
+
+- **Decoding in a thread** was not built. It makes some hundred short NumPy calls, and after each the thread may wait 5 ms for a busy leader's GIL.
+- **Huffman coding without runs** took 1.74 ms for a sum instead of 1.72.
+
+**`field_network` against `reference`.** With 14 hospitals and links three times as fast, 43% of a hospital's main thread went to the devices' key, which `reference` gets in two calls per server:
+HTTP and TLS about 17, JSON and key IDs 6, health tests 7, polls and link messages 7, and the rest of the refills. The key servers used another 30% of the hospitals' time, and the harness's
+proxies 8%. Nearly all of that follows the standard's 128 keys of 128 bytes per request, and a status call and a draw per link every 3 s: about 52 requests per update. Nothing of it was removed.

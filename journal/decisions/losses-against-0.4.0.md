@@ -16,8 +16,9 @@ A run of 100 s takes 200 s of CPU time. One seed's result moves by about 1.5% wi
 | `76870cbd` | 101,376; 100,512; 97,992; 101,160 | 100,260 |
 | With only stock reports every 0.4 s instead of 0.8 s | seeds 2 and 3: 102,672; 102,456 | +3.3% |
 | With only idle polls every 0.2 s instead of 0.4 s | seeds 2 and 3: 102,168; 102,168 | +2.9% |
-| With the two rules below | 99,972; 103,248; 103,860; 104,328 | 102,852 |
+| With the first two rules below | 99,972; 103,248; 103,860; 104,328 | 102,852 |
 | Also a report after each round's draws; not kept | 100,692; 103,968; 102,348; 105,480 | 103,122 |
+| With all three, and the first version of the rule for `crashes` | 103,032; 105,048; 102,888; 104,652 | 103,905 |
 
 Key per update was equal, at 177 to 179 KB, and the first round came 0.2 s later, so it is no start-up effect. The hospitals drew 66% of the generated key instead of 70%.
 
@@ -28,6 +29,8 @@ training take as long as the links need for its key, 0.8 s, so every wait is los
 
 - Hospitals report every 0.4 s until ten cycles after a job's last wait for key, and otherwise every 0.8 s.
 - A link that has an offer, a receipt or a confirmation sends it with the next poll, within 0.2 s. Other links are still looked at every 0.4 s.
+- A link with its own pool buffers for all recent rounds of its hospital again, as in 0.4.0. With the link's own use alone, a skipped link kept its surplus in the device,
+  where no plan sees it. The hospitals now draw 68.9% of the key instead of 67.4%; the gain in rate is at the limit of the noise.
 
 ## `crashes`
 

@@ -151,6 +151,18 @@ async def test_offers_and_receipts_do_not_wait_for_the_idle_poll(standard_networ
     await wait_until_async(refill_buffers)
 
 
+async def test_buffer_of_a_skipped_link_grows_with_the_use_of_the_others(standard_network, relay):
+    relay.member_ids = (0, 1, 2)
+    await relay.start_clients(standard_network, relay.member_ids)
+
+    async def use_first_link():
+        standard_network.clock.now += 1  # Only a link with a rate buffers a margin.
+        await relay.run_round()
+        return (await relay.clients[0].get_stock([2], 30)).outgoing_bytes[0] >= 3 * relay.pad_bytes
+
+    await wait_until_async(use_first_link)
+
+
 async def test_full_buffer_needs_no_calls(device, relay, caplog):
     await device.start_clients()
     await relay.wait_for_stock()

@@ -47,13 +47,19 @@ class DevicePeer:
     refused_until: float = -math.inf
     draw_task: asyncio.Task[None] | None = None
     fetch_task: asyncio.Task[None] | None = None
-    # The time and the drawn bytes of each pad within USAGE_WINDOW_S.
+    # The time and the drawn bytes of each pad within USAGE_WINDOW_S, of any link if it `serves_any_plan`.
     recent_pads: deque[tuple[float, int]] = field(default_factory=deque)
 
     @property
     def demand(self) -> BufferDemand:
         buffers = self.site_demand.buffers
         return _NO_DEMAND if buffers is None else buffers.by_peer.get(self.peer_id, buffers.default)
+
+    @property
+    def serves_any_plan(self) -> bool:
+        """Whether the link is filled for all rounds of this hospital, and not only for those planned on it."""
+        buffers = self.site_demand.buffers
+        return buffers is not None and self.peer_id not in buffers.by_peer
 
     @property
     def is_grouped(self) -> bool:

@@ -104,8 +104,12 @@ class StandardSource:
         min_timeout_s: float,
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
+        used_ids = set(peer_ids)
+        for peer in self._peers.values():
+            # The planner finds a link's surplus only in its buffer, so that follows the rounds that skip the link too.
+            if peer.peer_id in used_ids or peer.serves_any_plan:
+                peer.recent_pads.append((now, peer.link.get_drawn_bytes(size_bytes)))
         for peer in filter(None, map(self._peers.get, peer_ids)):
-            peer.recent_pads.append((now, peer.link.get_drawn_bytes(size_bytes)))
             try:
                 if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
                     pads[peer.peer_id] = pad
