@@ -88,7 +88,7 @@ def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(seed
 
 
 def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch):
-    """Such a device breaks the requirement "Held keys". That stalls the rounds, and breaks no other promise."""
+    """Such a device breaks the requirement "Held keys". That delays the rounds, and breaks no other promise."""
     serve_call = DeviceService.serve_call
 
     def drop_unfetched_keys(self, machine, peer_id, call, request):
@@ -109,8 +109,18 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
     monkeypatch.setattr(KeyClient, "list_problems", record_problems)
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
-    with pytest.raises(ViolationError, match=r"^recovery: no round is saved .*key shortage"):
-        simulation.run(lambda _: run_until(simulation, lambda: simulation.timeline.now >= 60.0, 61.0))
+    wait_reasons = set()
+
+    def has_ended():
+        jobs = (job for machine in simulation.coordinators if machine.term for job in machine.term.leader.jobs.values())
+        wait_reasons.update(job.wait.reason for job in jobs if job.wait)
+        return simulation.timeline.now >= 60.0
+
+    monkeypatch.setattr(simulation, "_wait_for_progress", lambda: simulation.build_result(0.0))
+    result = simulation.run(lambda _: run_until(simulation, has_ended, 61.0))
+    # A copy survives only if it is fetched before the next draw at either end.
+    assert result.counts["saved_rounds"] < 60.0 / simulation.settings.interval_s / 2
+    assert any(reason.startswith("key shortage") for reason in wait_reasons)
     assert any("dec_keys returned status=400" in detail for detail in details)
 
 
