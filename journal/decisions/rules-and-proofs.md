@@ -14,9 +14,10 @@ An operator who looked up a waiting message, and a reviewer who checked a proof,
 | Move the proofs to the journal | Rejected. They must follow the code, and the journal keeps the figures of its time |
 | Split by reader | Chosen. The page that others link to has numbered rules, one example and the operator's tables. The proofs moved unchanged to `replication-proofs.md` and `privacy-proofs.md`, and the files to `storage.md` |
 
-`replication.md` now has 1,700 words, and `privacy.md` 2,100. All pages of replication together are 14% shorter. Those of privacy are not: it is mostly proof.
+`replication.md` now has 1,700 words, `privacy.md` 2,200, and `rounds.md`, which has no proof, 970 instead of 1,250. All pages of replication together are 14% shorter. Those of privacy are not: it is mostly proof.
 
-A constant stays in the manual if a user can observe it or must plan for it. The comparison with the code found one stale statement: the log's format version was given as 3, and is 4.
+A constant stays in the manual if a user can observe it or must plan for it. The comparison with the code found stale figures: the log's format version (3 instead of 4), and the largest messages
+of coordinators and operators (1 GiB instead of 3 and 2).
 
 ## Details that left the manual
 
@@ -33,3 +34,9 @@ They held when they were removed. The named modules have the current values.
 | `coordinator/retention.py` | The leader tries to archive a lost model again every 5 minutes, and commits a prune that ran ahead even if the command has given up |
 | Measured | With key devices and no spare hospital, a leader's hung disk lowered unpaced rounds briefly to two thirds of their rate, because the failover destroys the buffered key |
 | `learning/privacy/budget.py` | Jobs with privacy have no minimum difference between cohorts: a site's refusal or outage makes the same difference, and coordinators choose each round's list anyway. The leader's claims about the current job count only up to its signed budget |
+| `scheduling/spreading.py` | Rounds that are due together open at 400 contributors and holders per second, or faster if they would need more than 70% of their intervals |
+| `scheduling/allocator.py` | A job's deadline is the start of its interval's last quarter, and then its end. If a job within its share misses an interval for lack of key, larger ones that took key meanwhile count as above theirs for ten of its intervals. Towards later jobs within their share, a due job reserves its whole round; towards those that share by weight, a part that grows as they take key. A large round starts to accumulate in the previous interval, in up to half of each pool. Lower priorities that get under a twentieth of the rate may borrow what a paced round does not need before its last quarter |
+| `scheduling/failures.py`, `planner.py` | A paced round's spares cover a failed holder even after a quiet time, and one holder in eight if it could hardly be repeated. Those margins end where its key takes 90% and 70% of its interval. Above 70% of the rate, paced rounds skip slow links. A round awaits failed links or late stock reports if it is under 95% of its responsive members and of the last round's size |
+| `scheduling/stock.py`, `protocol/leader/sessions.py` | Hospitals report their stock every 0.8 s, and every 0.4 s while a job waits for key; paced rounds and large rosters lengthen that. The leader subtracts a round's pads from a member's reports until one names the round as drawn |
+| `scheduling/overlap.py` | Hospitals train right after their upload, or before it if training fills half of the period. A sum is decoded with its own plan's step |
+| `protocol/leader/timing.py` | If full links hold less than a round, a quarter of the key's lifetime also caps `timeout_s`. Where lifetimes differ, the interval respects the shortest one that `timeout_s` leaves usable, and the other limits use the one that `min_participants` sites have on most of their links |
