@@ -28,7 +28,7 @@ Each change has a test that fails without it. Their gains were not measured sepa
 | 95%, rounded up | Below 20 hospitals that is everyone, so one hung upload delays a round by half of its interval. An existing test showed it. It is now rounded to the nearest |
 | 90%, the report's limit | The report counts only the members that no fault has touched. In an interval of 120 s those are 25 of 36, and three missing ones fail it |
 | Await silent hospitals for half of the interval too | Each real outage would lengthen the gap by that much |
-| Let a short plan await silent and disconnected members too | In the simulated `consortium`, seeds 0 to 2, it gave 155,300, 155,500 and 156,200 weighted updates/h against 156,600, 155,800 and 157,200, and the large job's lists were no longer. With responsive members only, seed 0 is unchanged |
+| Let a short plan await silent and disconnected members too | In the simulated `consortium`, seeds 0 to 2, it gave 155,300, 155,500 and 156,200 weighted updates/h against 156,600, 155,800 and 157,200, and the large job's lists were no longer. With responsive members only, all three are unchanged |
 | A key timeout in proportion to the plan's timeout | It needs no new field, but also slows unpaced rounds, which gain by skipping a hung server |
 | Never hold a paced round for a move | Paced jobs that are always late would keep an aggregator from ever being drained |
 
@@ -42,7 +42,11 @@ One run each, without a violation. The load differs, so the rows do not rank the
 | Before | 122 | 118 | 96.6%; 83% | Three first rounds, with 17 of 22 |
 | The first and third change | 101 | 69 | 100%; 100% | None. The round with 23 of 28 was in an incomplete interval |
 | The first four, with the rejected wait for silent members | 490 | 145 | 97.9%; 75% | An unplanned change of leader lost the first large round. Seven misses followed the planned one, and led to the last three changes. No small job missed its first interval |
+| All (`01f2e05f`) | 490 | 78 | 99.5%; 95.8% | Two first rounds, with 18 of 22. No link was quarantined. 174,200 weighted updates/h; lists of 97%; 491 MB per hospital and 919 MB per coordinator |
 
 ## What binds
+
+The two remaining misses are first key calls that failed after about 4.1 s, which is their timeout before any latency is known. Twelve rounds open together, and each concurrent call needs
+a new socket, so the likely cause is a burst of TLS handshakes at the key servers. That is an inference. Opening several sockets ahead, or several calls on one socket, was not tried.
 
 The first large round takes 50 s of key and cannot be repeated in its interval. It is missed if the leader changes, or more holders fail than it has spares, in the 10 to 20 s that it lasts.
