@@ -48,5 +48,6 @@ One run each, without a violation. The load differs, so the rows do not rank the
 
 The two remaining misses are first key calls that failed after about 4.1 s, which is their timeout before any latency is known. Twelve rounds open together, and each concurrent call needs
 a new socket, so the likely cause is a burst of TLS handshakes at the key servers. That is an inference. Opening several sockets ahead, or several calls on one socket, was not tried.
+The early socket also misses a hospital that starts before its key server, as many did in that run: the request is refused, and the next one follows after 20 s.
 
 The first large round takes 50 s of key and cannot be repeated in its interval. It is missed if the leader changes, or more holders fail than it has spares, in the 10 to 20 s that it lasts.
