@@ -7,7 +7,10 @@ from msgspec import Struct
 
 
 class ChainedEntry(Protocol):
-    """`index` counts from 1. `entry_hash` is the SHA-256 of the entry's MessagePack encoding."""
+    """`index` counts from 1. `entry_hash` is the SHA-256 of the entry's MessagePack encoding.
+
+    That encoding starts with `index` and `previous_hash`.
+    """
 
     @property
     def index(self) -> int: ...
