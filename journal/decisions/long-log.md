@@ -74,11 +74,12 @@ An idle machine then took 30.8 s at 1,000,000 rounds. To make the scan cheaper, 
 |---|---|---|
 | Split the frames, then decode each record twice | 5.88, 6.29, 5.75 | |
 | A tighter frame loop, a regular expression for the entry and its `previous_hash`, no second split, and no copy out of the reply | 4.97, 5.33, 4.92 | 15% |
-| **The same in one pass, without lists** | 4.51, 5.07, 4.59 | 21% |
+| The same in one pass, without lists | 4.51, 5.07, 4.59 | 21% |
 
 Per segment, the frame loop saved 0.4 ms and the expression 0.4 ms. Every CRC and every link of the hash chain is still checked. A record with another layout would fall back to the copy by records, and a test matches those of all releases.
 The single pass was slower on one cached segment (2.2 against 1.8 ms) and faster in the copy, where the data is cold. Decoding all records in one call gained nothing.
 Whole joins in a cluster showed no difference at that load (11.8 and 14.8 s of CPU time before, 12.6 and 14.1 s with the second row): they took 37 to 45 s, mostly in fsyncs, while the replica also served rounds.
+**Rejected** (`859e1db6`): it ties the copy to MessagePack's byte layout through a regular expression, and no whole join was shown to gain.
 
 **Not fixed: each header repeats the costs of all ended jobs,** 131 KB of that segment after 100 jobs. Compression would only lower the slope. Referring to an earlier header would end
 the segments' independence, on which a start, a repair and this copy rely. The costs have to leave the log's state.

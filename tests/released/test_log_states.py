@@ -1,19 +1,16 @@
 """A segment may begin after any entry, so every state that a release computed must continue as a replay does."""
 
 import lzma
-import re
-import tarfile
 from functools import reduce
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.round_log import RoundStore, decode_record
+from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import Entry, LogState
 from padsum.protocol.log_transitions import apply_entry
-from padsum.protocol.signing import compute_digest
-from padsum.replication.segments import _RECORD_PATTERN, SegmentHeader, split_frames
+from padsum.replication.segments import SegmentHeader
 from tests.released.log_states import STATES_PATH, read_entries
 from tests.released.recording import FOURTH_COMMIT
 from tests.support.latest_job import get_job_state
@@ -49,15 +46,3 @@ def test_every_segment_header_continues_like_a_replay(tmp_path, archive_name):
             assert select_stored_facts(actual, is_fourth_release) == select_stored_facts(expected, is_fourth_release)
         expected_state = reduce(apply_entry, entries[index : index + 1], expected_state)
     assert expected_state.saved_round_count
-
-
-@pytest.mark.parametrize("archive_name", STATES)
-def test_joining_replica_finds_the_entry_in_every_stored_record(archive_name):
-    with tarfile.open(STATES_PATH.with_name(archive_name)) as archive:
-        contents = [archive.extractfile(item).read() for item in archive if re.search(r"/log/\d+\.log$", item.name)]
-    payloads = [payload for data in contents for payload in split_frames(data)[1:]]
-    assert payloads
-    for payload in payloads:
-        if (entry := decode_record(payload).entry).index > 1:
-            encoded_entry, previous_hash = _RECORD_PATTERN.match(payload).groups()
-            assert (compute_digest(encoded_entry), previous_hash) == (entry.entry_hash, entry.previous_hash)

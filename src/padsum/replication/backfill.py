@@ -24,7 +24,6 @@ from padsum.replication.messages import (
 )
 from padsum.replication.peers import PeerSet
 from padsum.replication.records import ChainedEntry, LogPosition
-from padsum.replication.segments import SegmentCopy
 from padsum.replication.store import AnyStore
 from padsum.replication.transfer import Source, copy_log, fetch_records, prefetch_replies
 from padsum.replication.unconfirmed import BlobFinder
@@ -64,31 +63,32 @@ async def copy_segments(
     (record,) = await fetch_records(source, start - 1, 1, store.log_format.entry_type, target)
     await copy_log(store, source, start - 1, record.entry.entry_hash, find_blob)
 
-    async def fetch_segments(indexes: range) -> list[SegmentCopy]:
-        contents, copies = await source.call(FetchSegments(indexes.start, len(indexes), target), list[memoryview]), []
-        for first_index, data in zip(indexes, contents or [memoryview(b"")], strict=False):
+    async def fetch_segments(indexes: range) -> list[tuple[bytes, bytes, bytes]]:
+        """Return each segment's content, and the hashes before and after it."""
+        contents, copies = await source.call(FetchSegments(indexes.start, len(indexes), target), list[bytes]), []
+        for first_index, data in zip(indexes, contents or [b""], strict=False):
             # A scan takes milliseconds. A thread would hold the interpreter lock, and so delay each read of a socket.
-            copies.append(segments.scan_copy(first_index, data))
+            copies.append((data, *segments.scan_copy(first_index, data)))
             await asyncio.sleep(0)
         return copies
 
     replies = prefetch_replies(
         first_indexes,
         fetch_segments,
-        lambda copies: (len(copies), sum(len(copy.data) for copy in copies)),
+        lambda copies: (len(copies), sum(len(data) for data, _, _ in copies)),
         lambda: MAX_FETCHED_SEGMENT_COUNT,
     )
     # A segment is stored once the next one has arrived, whose header spares a replay.
-    copies: list[SegmentCopy] = []
+    copies: list[tuple[bytes, bytes, bytes]] = []
     async with contextlib.aclosing(replies):
         async for reply in replies:
             copies = [*copies[-1:], *reply]
-            end_hashes = [store.head_state.head_hash, *(copy.end_hash for copy in copies[:-1])]
-            if [copy.start_hash for copy in copies] != end_hashes:
+            contents, start_hashes, end_hashes = zip(*copies, strict=True)
+            if start_hashes != (store.head_state.head_hash, *end_hashes[:-1]):
                 raise ReplicationError(f"the source's segments do not extend last_index={store.head_state.index}")
             store.require_space(store.head_state.index + 1)
-            if len(copies) > 1:
-                await store.append_segments(copies[:-1], copies[-1])
+            if len(contents) > 1:
+                await store.append_segments(contents[:-1], contents[-1])
 
 
 class Backfill:

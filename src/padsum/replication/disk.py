@@ -25,7 +25,7 @@ def _sync_file(path: Path) -> None:
 
 @dataclass(frozen=True, kw_only=True)
 class Disk:
-    write_durably: Callable[[Path, bytes | memoryview], None] = storage.write_durably
+    write_durably: Callable[[Path, bytes], None] = storage.write_durably
     rewrite_durably: Callable[[Path, bytes], None] = storage.rewrite_durably
     write_verifiable_files: Callable[[Mapping[Path, bytes]], None] = storage.write_verifiable_files
     append_durably: Callable[[Path, int, bytes], None] = storage.append_durably

@@ -7,10 +7,7 @@ from msgspec import Struct
 
 
 class ChainedEntry(Protocol):
-    """`index` counts from 1. `entry_hash` is the SHA-256 of the entry's MessagePack encoding.
-
-    That encoding starts with `index` and `previous_hash`.
-    """
+    """`index` counts from 1. `entry_hash` is the SHA-256 of the entry's MessagePack encoding."""
 
     @property
     def index(self) -> int: ...

@@ -8,12 +8,11 @@ DamagedLogError follows only from successful reads. A failed one raises FileRead
 import contextlib
 import hashlib
 import itertools
-import re
 import struct
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, Generic, NamedTuple
+from typing import Any, Generic
 
 import msgspec
 
@@ -61,21 +60,16 @@ class _ChainHeader(Versioned, frozen=True):
     state: _ChainEnd
 
 
-class SegmentCopy(NamedTuple):
-    """A peer's verified segment: its bytes, its first and last payload, and the hashes before and after it."""
-
-    data: memoryview
-    header: memoryview
-    last_record: memoryview
-    start_hash: bytes
-    end_hash: bytes
+class _ChainLink(msgspec.Struct, gc=False):
+    previous_hash: bytes
 
 
-# Matches an encoded LogRecord. The groups are its entry and that entry's `previous_hash`. A decoder would have to parse
-# the body twice. A wrong match cannot pass as an entry, since its hash must be the next `previous_hash`.
-_RECORD_PATTERN = re.compile(
-    rb"\x83\xa5entry(.\xa5index.{1,9}?\xadprevious_hash\xc4\x20(.{32}).*)\xa6ballot", re.DOTALL
-)
+class _EncodedRecord(msgspec.Struct, gc=False):
+    entry: msgspec.Raw
+
+
+_decode_link = msgspec.msgpack.Decoder(_ChainLink).decode
+_decode_encoded_record = msgspec.msgpack.Decoder(_EncodedRecord).decode
 
 
 def encode_frame(value: object) -> bytes:
@@ -88,7 +82,11 @@ def _add_frame_header(payload: bytes | memoryview) -> bytes:
 
 def split_frames(data: bytes) -> list[memoryview]:
     """Return the payloads before the first frame that is incomplete or corrupt."""
-    return list(_iterate_payloads(data, 0))
+    payloads, offset = [], 0
+    while payload := _get_payload(data, offset):
+        payloads.append(payload)
+        offset += FRAME_HEADER.size + len(payload)
+    return payloads
 
 
 def has_intact_frame(data: bytes) -> bool:
@@ -98,19 +96,11 @@ def has_intact_frame(data: bytes) -> bool:
 
 def _get_payload(data: bytes, offset: int) -> memoryview | None:
     """Return that of the frame at `offset`, if the frame is intact."""
-    return next(_iterate_payloads(data, offset), None)
-
-
-def _iterate_payloads(data: bytes | memoryview, offset: int) -> Iterator[memoryview]:
-    """A joining replica runs this loop for every entry of the log."""
-    view, total_bytes, header_bytes = memoryview(data), len(data), FRAME_HEADER.size
-    unpack_header, compute_checksum = FRAME_HEADER.unpack_from, zlib.crc32
-    while (start := offset + header_bytes) < total_bytes:
-        size_bytes, checksum = unpack_header(data, offset)
-        payload = view[start : (offset := start + size_bytes)]
-        if not start < offset <= total_bytes or compute_checksum(payload) != checksum:
-            return
-        yield payload
+    if (start := offset + FRAME_HEADER.size) > len(data):
+        return None
+    size_bytes, checksum = FRAME_HEADER.unpack_from(data, offset)
+    payload = memoryview(data)[start : start + size_bytes]
+    return payload if 0 < size_bytes == len(payload) and zlib.crc32(payload) == checksum else None
 
 
 def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) -> list[memoryview]:
@@ -127,7 +117,7 @@ def _check_version(path: Path, header: Versioned) -> None:
 
 
 def _get_size(payloads: Sequence[memoryview]) -> int:
-    return FRAME_HEADER.size * len(payloads) + sum(map(len, payloads))
+    return sum(FRAME_HEADER.size + len(payload) for payload in payloads)
 
 
 class SegmentFiles(Generic[EntryT, StateT]):
@@ -227,50 +217,45 @@ class SegmentFiles(Generic[EntryT, StateT]):
             offset += len(data)
         self._end = records[-1].entry.index, offset
 
-    def scan_copy(self, first_index: int, data: bytes | memoryview) -> SegmentCopy:
-        """Verify the checksums and the hash chain of a peer's full segment.
+    def scan_copy(self, first_index: int, data: bytes) -> tuple[bytes, bytes]:
+        """Verify the checksums and the hash chain of a peer's full segment. Return the hashes before and after it.
 
-        This decodes neither the state nor a body, and reads no file. It does not accept the log's first segment.
+        This decodes neither the state nor a body, and reads no file.
         """
-        payloads = _iterate_payloads(data, 0)
-        with contextlib.suppress(StopIteration, msgspec.DecodeError):
-            header = msgspec.msgpack.decode(header_payload := next(payloads), type=_ChainHeader)
-            _check_version(self.get_path(first_index), header)
-            last_hash, size_bytes = header.state.head_hash, len(header_payload)
-            # One pass keeps each record in the processor's cache, and no object for the garbage collector.
-            for _ in range(self.entry_count):
-                if not (match := _RECORD_PATTERN.match(payload := next(payloads))) or match[2] != last_hash:
-                    break
-                last_hash = hashlib.sha256(match[1]).digest()
-                size_bytes += len(payload)
-            else:
-                has_no_remainder = size_bytes + FRAME_HEADER.size * (self.entry_count + 1) == len(data)
-                if header.state.index + 1 == first_index and has_no_remainder:
-                    return SegmentCopy(memoryview(data), header_payload, payload, header.state.head_hash, last_hash)
+        payloads = split_frames(data)
+        if len(payloads) == self.entry_count + 1 and _get_size(payloads) == len(data):
+            with contextlib.suppress(msgspec.DecodeError):
+                header = msgspec.msgpack.decode(payloads[0], type=_ChainHeader)
+                _check_version(self.get_path(first_index), header)
+                start = header.state
+                entries = [_decode_encoded_record(payload).entry for payload in payloads[1:]]
+                hashes = [start.head_hash, *[hashlib.sha256(entry).digest() for entry in entries]]
+                if start.index + 1 == first_index and hashes[:-1] == [_decode_link(x).previous_hash for x in entries]:
+                    return hashes[0], hashes[-1]
         raise ReplicationError(f"the source has sent a damaged segment with first_index={first_index}")
 
     def append_copies(
-        self, copies: Sequence[SegmentCopy], next_copy: SegmentCopy
+        self, contents: Sequence[bytes], next_data: bytes
     ) -> tuple[LogSnapshot[StateT], LogRecord[EntryT]]:
         """Durably add scanned segments after a write that has filled one. Return their last state and record.
 
-        That state is the header of the following segment, `next_copy`.
+        That state is the header of the following segment, `next_data`.
         """
         end, self._end = self._end, None
         if end is None or end[0] % self.entry_count:
             raise ReplicationError(f"the last write to {self.directory} has not ended a segment")
-        first_indexes = range(end[0] + 1, end[0] + 1 + len(copies) * self.entry_count, self.entry_count)
+        first_indexes = range(end[0] + 1, end[0] + 1 + len(contents) * self.entry_count, self.entry_count)
         try:
-            snapshot = self._decode_header(next_copy.header)
-            record = self.decode_record(copies[-1].last_record)
+            snapshot = self._decode_header(split_frames(next_data)[0])
+            record = self.decode_record(split_frames(contents[-1])[-1])
         except msgspec.DecodeError as error:
             raise ReplicationError(
                 f"the source's log is malformed at index={first_indexes.stop - 1}: {error}"
             ) from None
         # In this order and one at a time, so that a crash leaves no gap.
-        for first_index, copy in zip(first_indexes, copies, strict=True):
-            self._disk.write_durably(self.get_path(first_index), copy.data)
-        self._end = snapshot.state.index, len(copies[-1].data)
+        for first_index, data in zip(first_indexes, contents, strict=True):
+            self._disk.write_durably(self.get_path(first_index), data)
+        self._end = snapshot.state.index, len(contents[-1])
         return snapshot, record
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:

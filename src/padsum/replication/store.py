@@ -24,7 +24,6 @@ from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteE
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
 from padsum.replication.segments import (
     FORMAT_VERSION,
-    SegmentCopy,
     SegmentFiles,
     Versioned,
     encode_frame,
@@ -404,15 +403,16 @@ class ReplicaStore(Generic[EntryT, StateT]):
             await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
 
-    async def append_segments(self, copies: Sequence[SegmentCopy], next_copy: SegmentCopy) -> None:
+    async def append_segments(self, contents: Sequence[bytes], next_data: bytes) -> None:
         """Durably add a peer's committed segments without their blobs, as `SegmentFiles.append_copies` does."""
         first_index, deferred = self.head_state.index + 1, self.deferred_indexes
-        stop_index = first_index + len(copies) * self.segments.entry_count
+        stop_index = first_index + len(contents) * self.segments.entry_count
         await self.save_progress(deferred_range=(min([first_index, *deferred[:1]]), stop_index))
         ends: list[tuple[LogSnapshot[StateT], LogRecord[EntryT]]] = []
-        size_bytes = sum(len(copy.data) for copy in copies)
         try:
-            await self.run_write(lambda: ends.append(self.segments.append_copies(copies, next_copy)), size_bytes)
+            await self.run_write(
+                lambda: ends.append(self.segments.append_copies(contents, next_data)), sum(map(len, contents))
+            )
         finally:
             # A completed write extends the log even if the caller is cancelled.
             for snapshot, record in ends:
