@@ -66,6 +66,7 @@ Data with about three findings per image pays most (prevalences from 10% to 40%,
 | The same with 1 / n², label 13 | 0.20 | 0.34 | 0.34 | 0.45 | 0.42 |
 | `0.02,0.3x384`, 40, 3 | 0.10 | 0.18 | 0.19 | 0.30 | not run |
 | `0.02,0.3,0.3x384`, 16, 3 | 0.21 (0.34) | 0.55 | 0.36 | 0.41 | not run |
+| `0.02,0.3,0.3`, 16, 4 | 0.24 (0.34) | 0.53 | 0.38 | 0.44 | 0.65 (0.4.0: 0.69) |
 | `0.02,0.3,0.3`, 12, 4 | 0.29 (0.37) | 0.57 | 0.43 | 0.47 | not run (0.71); 0.63 at W = 100 |
 | `0.02,0.3,0.3x384`, 12, 3 | 0.24 (0.38) | 0.62 | 0.42 | 0.47 | not run (0.74) |
 
@@ -82,6 +83,7 @@ Whole simulated jobs on the fresh seeds 9100 to 9102, with this change and [the 
 | 16, 14, 2,500 | | 0.657 | 0.69 |
 | `"off"`; without privacy | 0.763; not run | 0.763; 0.782 | 0.765; 0.78 |
 
+The X-rays give 0.932 (before: 0.933), and 0.880 with a standard error of 0.011 if most sites have one class (0.893), over 20 jobs each. Their figures for 12 hospitals and `"off"` were not measured again.
 Forty real processes matched the simulation before these changes, at 0.713 on seeds from 9000, and were not run again.
 
 ## Gains that were tried
