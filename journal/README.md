@@ -35,6 +35,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [subscriptions](decisions/subscriptions.md), [streams-per-job](decisions/streams-per-job.md) | A subscription and a stream for each job in one session |
 | | [key-allocator](decisions/key-allocator.md), [paced-accumulation](decisions/paced-accumulation.md) | Sharing the key; when a large paced round accumulates its own |
 | | [spreading-rounds](decisions/spreading-rounds.md) | 100 jobs on 1,000 hospitals |
+| | [full-paced-lists](decisions/full-paced-lists.md) | Why paced rounds listed too few hospitals, above all in their first interval |
 | | [site-jobs](decisions/site-jobs.md), [cohort-privacy](decisions/cohort-privacy.md) | Many jobs at one hospital; what differences between cohorts reveal |
 | | [storage-per-job](decisions/storage-per-job.md) | Prunes, the job index and recovery for interleaved jobs |
 | | [large-models](decisions/large-models.md) | Models of 100 million parameters |
@@ -73,6 +74,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [centering-probe](decisions/centering-probe.md), [constant-rate](decisions/constant-rate.md) | A probe before centering; the step under the hospital bound |
 | | [label-policy](decisions/label-policy.md) | Labels that mean the same at every site |
 | | [whitened-head](decisions/whitened-head.md), [feature-statistic](decisions/feature-statistic.md), [personalization](decisions/personalization.md) | A model that is better than training alone |
+| | [co-occurring-findings](decisions/co-occurring-findings.md), [kept-pairs](decisions/kept-pairs.md) | Hiding a case mix over many jobs, and that of a large site |
 | | [pair-contrast](decisions/pair-contrast.md), [small-rosters](decisions/small-rosters.md) | Training without a center; case mix with 12 to 20 hospitals |
 | | [privacy-costs](decisions/privacy-costs.md) | The log adds up costs, sites reserve budgets, and a recovery ends the job |
 | | [opaque-plugins](decisions/opaque-plugins.md), [failure-detection](decisions/failure-detection.md) | Nothing is inferred about a plug-in; a job that cannot learn pauses |
@@ -110,12 +112,14 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [independent-check-0.3](decisions/independent-check-0.3.md), [privacy-check-0.3](decisions/privacy-check-0.3.md), [changed-tests](decisions/changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
 | | [independent-check-0.5](decisions/independent-check-0.5.md), [privacy-check-0.5](decisions/privacy-check-0.5.md) | The same for 0.5.0 |
 | | [changed-servers-check](decisions/changed-servers-check.md) | The same for changed servers; why a growth waits for the hospitals |
+| | [rules-and-proofs](decisions/rules-and-proofs.md) | Rules and one example per page of the manual; the details that left it |
 | | [leads](decisions/leads.md) | Suspicions that nobody has tested |
 | | [unmerged-branch](decisions/unmerged-branch.md) | What was taken from a branch that failed CI |
 | Speed | [round-roofline](decisions/round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](decisions/scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
 | | [aggregators](decisions/aggregators.md), [cpu-per-update](decisions/cpu-per-update.md), [round-cpu](decisions/round-cpu.md) | Beyond one event loop; the CPU time of an update |
 | | [cpu-structure](decisions/cpu-structure.md) | Wakeups, key calls and the leader's thread; why 33 ms per update is out of reach |
+| | [losses-against-0.4.0](decisions/losses-against-0.4.0.md) | Why `field_network` and `crashes` had become slower |
 
 ## Switches that are off by default
 
