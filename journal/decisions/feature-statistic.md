@@ -59,6 +59,7 @@ The rejected options were reasoned, not built.
 | **Four projections of the encoder's outputs for five random images, rounded to 0.1** | Chosen. The operator signs the unrounded values. |
 
 The values have a deviation of about 1.2, so two unrelated encoders collide with a probability of about 3e-7. Two machines that differ by 1e-6 round differently with one of about 4e-5, which costs one more center.
+The images were first uniform noise, which gave [a job another encoder's center](privacy-check-0.5.md#a-third-check-bounded-masses-the-window-and-encoders). They now differ in resolution, brightness and contrast.
 Before it sums its features, a site recomputes the values under the job's parameters, and sends only noise if one differs by over 0.01. That also closes the centering round that liars could ask of a warm start.
 A check at loading would have been wrong: a site's factory need not have the job's initial parameters.
 

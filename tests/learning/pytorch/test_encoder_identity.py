@@ -80,3 +80,34 @@ def test_a_site_computes_no_center_under_the_fingerprint_of_another_encoder():
     assert trainer.sum_features(other_parameters, images, weights)[:-1].any()
     with pytest.raises(TrainerError, match="the encoder's outputs have the fingerprint"):
         trainer.sum_features(parameters, images, weights)
+
+
+class Rescaling(nn.Module):
+    """Each `mode` leaves an image of uniform noise almost unchanged."""
+
+    def __init__(self, mode):
+        super().__init__()
+        self.mode = mode
+
+    def forward(self, images):
+        axes = (1, 2, 3)
+        if self.mode == "range":
+            images = images - images.amin(axes, keepdim=True)
+            images = images / (images.amax(axes, keepdim=True) + 1e-6)
+        mean = images.mean(axes, keepdim=True) if self.mode in ("mean", "deviation") else 0.5
+        deviation = images.std(axes, keepdim=True) + 1e-6 if self.mode == "deviation" else 12**-0.5
+        return (images - mean) / deviation
+
+
+def create_pooling_module(context):
+    layers = Rescaling(context.options["mode"]), nn.Conv2d(1, 16, 5, 2), nn.ReLU(), nn.AdaptiveAvgPool2d(1)
+    return TorchModel(nn.Linear(16, 1), encoder=nn.Sequential(*layers).requires_grad_(False).eval(), image_size=96)
+
+
+def test_encoders_that_rescale_images_differently_have_their_own_centers():
+    keys = set()
+    for mode in (modes := ("fixed", "range", "mean", "deviation")):
+        job = JobSpec(trainer="torch:a:b", labels=("mass",), trainer_options={"mode": mode})
+        trainer = ModuleTrainer(create_pooling_module, create_context(job))
+        keys.add(create_model(*prepare_job(job, trainer)).progress.statistic_key)
+    assert len(keys) == len(modes)

@@ -9,6 +9,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.nn import functional
 from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
@@ -19,6 +20,9 @@ _PROJECTION_COUNT: Final = 4
 # About the smallest relative change of one tensor that is detected. Rounding changes a float32 value by 1e-7.
 _TOLERANCE: Final = 1e-4
 _ENCODER_TOLERANCE: Final = 0.01  # A tenth of the rounding in `get_statistic_key`.
+# The resolution and the range of values of each image for an encoder. Uniform noise would not tell encoders apart that
+# differ in how they rescale an image, although their centers differ.
+_IMAGE_STYLES: Final = ((2, 0.6, 0.9), (4, 0.0, 0.4), (8, 0.4, 1.0), (32, 0.1, 0.6), (128, 0.2, 1.0))
 
 
 class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
@@ -86,10 +90,14 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
 
 
 def compute_encoder_fingerprint(network: Network, probe: Tensor) -> tuple[float, ...]:
-    """Return projections of the unit features of `probe` on random signs, under the network's current tensors."""
+    """Return projections of the unit features of images made from `probe`, under the network's current tensors."""
+    images = [
+        low + (high - low) * functional.interpolate(noise[None, :, :size, :size], noise.shape[1:], mode="bilinear")
+        for noise, (size, low, high) in zip(probe, _IMAGE_STYLES, strict=True)
+    ]
     with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
         torch.manual_seed(0)  # A layer may be random in evaluation mode too.
-        rows = [network.compute_unit_features(network.run_stem(image[None].clone())) for image in probe]
+        rows = [network.compute_unit_features(network.run_stem(image)) for image in images]
     return tuple(np.round(_project_tensor("features", torch.cat(rows)), 7).tolist())
 
 
