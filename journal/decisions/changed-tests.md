@@ -374,3 +374,26 @@ A model that had written none of them read these. It ran the Flower test with Fl
 | 5dbbe03f: the pause check ends when `job resume` starts, instead of 1 s later | Old check wrong: the allowance for late plans moved both ends. The rejected round opened 0.85 s after the command had started, and 0.05 s after a hospital had seen the entry that resumes the job. The recording now passes; both planted errors are still reported, as is that round if the command is removed or moved 0.9 s later. **Narrower by 1 s:** the job was still paused for about 0.8 s of it, and only 1.04 s of this pause is checked, with a round interval of 1 s. Ending at the resuming entry would be stricter. Site pauses and stops are checked as before |
 | 217f735c: the Flower project's cluster test skips on `flwr`, instead of on another test module | Stricter: same assertions, and any other import error now fails it. Without Flower it had failed on a partly imported module. With Flower it passes, and `.ci/run` repeats files with a skipped test after installing Flower |
 | 49763b29: `grow` in `test_resizing.py` reports the roster for every hospital | As strict: it meets a new precondition of growth, and its two callers keep their assertions. A new test requires growth to wait for the last missing report. The reports are injected; `test_changed_servers.py` grows with those of real hospitals |
+
+## From 5dbbe03f to the release of 0.5.0
+
+A model that had written none of them read the lines that the tests have lost or changed up to e8cde23b. No scenario changed. It ran the tests that it changed; the rest was only read.
+
+| Change | Verdict and action |
+|---|---|
+| d665cb0a: a device that drops unfetched keys may save rounds in under half of the intervals, instead of none | Old test depended on a race: this seed now saves 3 rounds in 60 s, against 8 with a correct device, and seeds 2 and 3 still save none. **Looser, since nothing required a stall.** The old assertions are restored with the same seed, on a device that holds no copy at all, and no round may be saved. The new test stays beside it; its limit admits no fourth round |
+| 391e7129: `test_slow_links.py` plans again after `straggler_timeout_s` | **Looser:** the first decision was ignored, even a plan on the wrong links. Now both are checked, and only a first one that must omit the slow links may be a wait |
+| 64a3c91a: the recovery property's operator repeats `padsum recover` if the status advises it | Same timeout and rate. **Narrower:** it no longer requires one recovery to suffice under wrong clocks. It acts only after an accepted loss and on that advice, as in the other modes, and the avoidable case is an expected failure (next row). A needless advice of another cause would pass here under wrong clocks |
+| aacaa911: the needed second recovery is a strict expected failure instead of a passing case | Stricter. Only its own exception is expected, which is raised after the rounds have resumed. A new test shows the unavoidable case |
+| 535b7e0e: the traffic script repeats a failed `job resume` | Stricter: a failure used to leave the job paused, and now the job must leave that state. A traceback still fails the run |
+| Traffic: each planted error runs only the checks that emit its rule | As strict: the same rule must be violated, and the recording passes every check |
+| Traffic: one seed in five has no shared capacity, one in seven a large job with seven times the key, and there are more kinds of faults | Broader, but **a seed no longer gives its earlier run**. The suite's run keeps its fault and its jobs, and gains a refusal. The check of fsync now covers entries too |
+| `test_small_cohort.py`: the expected failures above 0.68 and 0.72 are gone; the second passes above 0.68 | **An accepted loss, not a repair:** 0.661 and 0.697. The passing limit of 0.65 is unchanged, and `training.md` states the loss against 0.4.0. Not restored, since [the limits on a case mix](co-occurring-findings.md#small-rosters-and-what-it-costs) cause it |
+| The expected failures for beating nine in ten hospitals, and for 13 defined labels, are gone | Likewise unmet aims that became stated limits. The passing limits, three in four and 5 labels, are unchanged |
+| `test_small_rosters.py`: the class contrasts' norm may be 1.31 at 14 hospitals and 1.44 from 16, instead of 1.18 | **Looser by design.** The test pins what was measured, and the leak was measured again at 12, 16 and 40 hospitals, but not at 14 or 20, nor under liars at 12. Pair contrasts keep 1.18, and a new test bounds the leak of eight jobs |
+| `test_local_work.py` has a third input | Stricter for the upper bound. The lower one only shows that the bound is reached, which the new input may now do |
+| `test_values.py`: windows instead of prefixes; full weight from 12,002 patients instead of 8,002 | Follows the rule, with every earlier case of the coupling. The limit of 0.3 is unchanged; 0.4 applies only to the new case of 8,000 patients, which the manual states |
+| Four expected failures now pass: a shared center, independent labels, a rare class, and a large upload off the event loop | Stricter, with the same assertions or more |
+| `test_spent_budget.py` expects "Its budget in that log" | As strict; the old wording was wrong after a lost update |
+| Renamed accessors and functions, and stand-ins with new arguments | Same assertions. `test_aggregators.py` still requires the copy to be added |
+| 76870cbd, in the source: `wait_for_count` waits up to 10 s for the disks | It reports no growth early. The condition is unchanged: the leader has only the new count, and every replica's disk has recorded the commit index of the first such status. Only the timeout grew. A test of a disk that stays behind is added |

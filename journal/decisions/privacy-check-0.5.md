@@ -102,3 +102,34 @@ Readiness hides 0.1 s in an unpaced job, so the threat model's 4,000 images were
 
 **Not checked:** that the protocol unmasks at most one sum, beyond reading its rule and the site's record; the first check's other repairs; what either mechanism reveals of a case mix;
 real processes; lost ledgers; another import during a job; the noise and rounding after these values; timing on the network.
+
+## A third check: bounded masses, the window and encoders
+
+Another model that wrote none of it checked 8bd8ea13, 54f3de7d, a6ea79a7 and aa430ecf. Nobody else has checked its one repair.
+
+| Claim | Verdict |
+|---|---|
+| [Images with several findings](co-occurring-findings.md) keep the class contrasts' sensitivity of 1 | Holds. g + X \|g'\| is 1 up to X = 2W, and 2W / X above. The proof's steps bound the derivative by any image's mass, so also the others' loss. W follows the roster's size alone |
+| [A window of pairs](kept-pairs.md) changes by at most one pair | Holds. The start's fraction is drawn without a record, and a new pair raises either k or m - k, never both |
+| One center per encoder gives no job a wrong one | **Failed**; repaired, see below |
+| An ended job's epsilon is an upper bound (by reading) | **Only while a hospital that has admitted the lost update is connected**, as the manual says. The leader drops a report with its session, so before the first such report, also after each change of the leader, the status shows the log's lower budget and still calls it an upper bound. The sites' ledgers do not depend on it |
+
+**Searches.**
+
+- Class contrasts before their projection: hill climbing over 204,000 pairs of data sets, with 2 to 14 labels, W of 2, 100, 225 and 300, one to three images, missing labels, arbitrary model factors, and masses up to 22,000 per row.
+  The highest change is 0.996, and 0.836 in the searches that gave the added patient several findings. Only two features were used.
+- The window: 3.1 million insertions at both ends of the list and around both ends of the window, for every length below 20,000 and 16 fractions. None adds or removes more than one pair.
+- One replaced pair, with zero, subnormal, huge and non-finite features and every width of the sketch: at most 1 in 4,000 cases.
+
+**A wrong center.** The fingerprint's images were uniform noise. Scaling such an image by its own range, mean or deviation hardly changes it, so encoders that differ in that option got one key, and a reused center is never checked against a site's features.
+Three small random convolutional encoders with average pooling, on smooth synthetic images:
+
+| Compared with a fixed scaling | Distance of the centers | Features' distance from their own center | Equal keys, before | Now |
+|---|---|---|---|---|
+| By the image's range | 0.69 to 1.15 | 0.24 to 0.28 | 3 of 3 | 0 |
+| By its mean and deviation | 0.68 to 1.19 | 0.07 to 0.09 | 1 of 3 | 0 |
+
+That cost no privacy; its cost in AUC was not measured. The five images now have resolutions from 2 to 128 and different ranges of values.
+Encoders that agree on those and differ on X-rays would still share a center. The opposite error remains too: a crop moved these centers by under 0.01, and still gave another key.
+
+**Not checked:** what either mechanism reveals of a case mix; whole jobs against their ledgers; pretrained encoders; fingerprints on a GPU.

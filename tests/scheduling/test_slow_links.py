@@ -1,5 +1,6 @@
 import pytest
 
+from padsum.scheduling.decisions import Wait
 from padsum.scheduling.network import list_pads
 from tests.scheduling.test_scheduler import HOSPITAL_IDS, create_scheduler, plan_layout, report_stock
 
@@ -25,5 +26,7 @@ def test_slow_links_are_used_if_they_do_not_delay_the_job_or_it_needs_them(
         for hospital_id in range(slow_count):
             scheduler.stock.latencies.set_latencies(hospital_id, dict.fromkeys(range(hospital_id + 1, 40), latency_s))
         layout = plan_layout(scheduler, now)
-    sender_ids, recipient_ids = list_pads(layout)
-    assert (min(*sender_ids, *recipient_ids) < slow_count) == uses_slow_links
+        if now == 0 and not uses_slow_links and isinstance(layout, Wait):
+            continue
+        sender_ids, recipient_ids = list_pads(layout)
+        assert (min(*sender_ids, *recipient_ids) < slow_count) == uses_slow_links

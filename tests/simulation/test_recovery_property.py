@@ -87,7 +87,36 @@ def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(seed
     assert HungLeaderSimulation(seed, **traits).run().counts["saved_rounds"] > 10
 
 
-def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch):
+@pytest.fixture
+def problem_details(monkeypatch):
+    """Those of all problems that a KeyClient reports."""
+
+    def record_problems(*arguments):
+        problems = list_problems(*arguments)
+        details.update(problem.detail for problem in problems)
+        return problems
+
+    list_problems, details = KeyClient.list_problems, set()
+    monkeypatch.setattr(KeyClient, "list_problems", record_problems)
+    return details
+
+
+def test_devices_that_hold_no_key_for_the_peer_stall_the_rounds_and_are_reported(monkeypatch, problem_details):
+    serve_call = DeviceService.serve_call
+
+    def drop_all_copies(self, *arguments):
+        self.copies = {}
+        return serve_call(self, *arguments)
+
+    monkeypatch.setattr(DeviceService, "serve_call", drop_all_copies)
+    simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
+    with pytest.raises(ViolationError, match=r"^recovery: no round is saved .*key shortage"):
+        simulation.run(lambda _: run_until(simulation, lambda: simulation.timeline.now >= 60.0, 61.0))
+    assert not simulation.checker.saved_rounds
+    assert any("dec_keys returned status=400" in detail for detail in problem_details)
+
+
+def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch, problem_details):
     """Such a device breaks the requirement "Held keys". That delays the rounds, and breaks no other promise."""
     serve_call = DeviceService.serve_call
 
@@ -100,13 +129,6 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
             }
         return serve_call(self, machine, peer_id, call, request)
 
-    def record_problems(*arguments):
-        problems = list_problems(*arguments)
-        details.update(problem.detail for problem in problems)
-        return problems
-
-    list_problems, details = KeyClient.list_problems, set()
-    monkeypatch.setattr(KeyClient, "list_problems", record_problems)
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
     wait_reasons = set()
@@ -121,7 +143,7 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
     # A copy survives only if it is fetched before the next draw at either end.
     assert result.counts["saved_rounds"] < 60.0 / simulation.settings.interval_s / 2
     assert any(reason.startswith("key shortage") for reason in wait_reasons)
-    assert any("dec_keys returned status=400" in detail for detail in details)
+    assert any("dec_keys returned status=400" in detail for detail in problem_details)
 
 
 # Below that size, spares and skips cost no key, so the tiny model's rounds would survive a stall of real ones.
