@@ -41,3 +41,20 @@ ledger and the version file. The old coordinators must then skip the round IDs t
 
 142 variants of a federation file, a job file, `site.toml` and a link table, as editors and spreadsheets save them, gave no misread.
 Each refusal named its line or key.
+
+## From 0.4.0 to 0.5.0 by the manual alone
+
+Both releases were installed with pip, and 14 separately enrolled hospitals ran as single daemons. One job had finished, and a private one was paused after 47 of 90 rounds.
+One site was paused, four required approval, and one upgraded late. On `5fedb002`:
+
+| Check | Result |
+|---|---|
+| Six exports, each from the cluster, the backup of 0.4.0 and its restore; two histories; predictions; a site's model and `sent` | Equal to those of 0.4.0 |
+| 84 stored costs and 14 lifetime epsilons, after the continuation and after the restore | None fell |
+| The printed continuation | 43 rounds, whitened |
+| The commands, job keys and API calls of 0.4.0's manual; a rotation and a key server's move afterwards | Worked |
+
+Wrong guess: the first run seemed to lower every lifetime epsilon by 0.03. The status of a running 0.4.0 counts its next upload, which that release gives back when it stops, so the stopped site is the baseline.
+
+The manual lacked two steps. Approvals can take longer than the feature statistic waits, so the job must be paused for them. And restoring the backup from before the upgrade left the next job unwhitened,
+because the hospitals had already released the statistic, so a second backup must follow it.
