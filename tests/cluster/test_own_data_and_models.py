@@ -37,7 +37,13 @@ def start_job(cluster, data_directory, *assignments):
 
 
 def export_finished_model(cluster):
-    status = cluster.wait_for_status(lambda status: status.is_job_finished, "the job finishes")
+    # The timeout applies to each round, since the whole job's duration depends on the number of cores.
+    status = cluster.wait_for_status(lambda _: True, "a leader answers")
+    while not status.is_job_finished:
+        status = cluster.wait_for_status(
+            lambda later, earlier=status: later.is_job_finished or later.saved_round_count > earlier.saved_round_count,
+            "the job saves a round or finishes",
+        )
     model_path = cluster.directory / "model.safetensors"
     run_padsum("export", cluster.directory, "--output", model_path)
     return status, model_path
