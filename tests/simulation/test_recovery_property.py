@@ -161,3 +161,10 @@ def test_recovery_property_catches_planted_stall(monkeypatch, name):
                 SmallRecoverySimulation(seed, **stall.traits).run()
                 return
     pytest.fail(f"no seed below {MAX_SEED_COUNT} stalls")
+
+
+@pytest.mark.xfail(
+    reason="after each retry of the only spare hospital, three rounds await it", strict=True, raises=ViolationError
+)
+def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_line():
+    SmallRecoverySimulation(7203013).run()
