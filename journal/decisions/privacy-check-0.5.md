@@ -112,7 +112,7 @@ Another model that wrote none of it checked 8bd8ea13, 54f3de7d, a6ea79a7 and aa4
 | [Images with several findings](co-occurring-findings.md) keep the class contrasts' sensitivity of 1 | Holds. g + X \|g'\| is 1 up to X = 2W, and 2W / X above. The proof's steps bound the derivative by any image's mass, so also the others' loss. W follows the roster's size alone |
 | [A window of pairs](kept-pairs.md) changes by at most one pair | Holds. The start's fraction is drawn without a record, and a new pair raises either k or m - k, never both |
 | One center per encoder gives no job a wrong one | **Failed**; repaired, see below |
-| An ended job's epsilon is an upper bound (by reading) | **Only while a hospital that has admitted the lost update is connected**, as the manual says. The leader drops a report with its session, so before the first such report, also after each change of the leader, the status shows the log's lower budget and still calls it an upper bound. The sites' ledgers do not depend on it |
+| An ended job's epsilon is an upper bound (by reading) | **Only while a hospital that has admitted the lost update is connected**, as the manual says. The leader drops a report with its session, so before the first such report, also after each change of the leader, the status shows the log's lower budget. Its text now says so, and a test shows it; the dashboard shows only "≤". The sites' ledgers do not depend on it |
 
 **Searches.**
 

@@ -102,3 +102,10 @@ def test_epsilon_bound_covers_a_lost_update_that_raised_the_budget(tmp_path):
             "all hospitals have reported their budgets",
         )
         assert status.job.job.privacy.epsilon == 2 < spent_epsilon <= status.epsilon == pytest.approx(8, rel=1e-3)
+
+        for name in cluster.nodes:
+            if name.startswith("hospital-"):
+                cluster.nodes[name].kill()
+        cluster.wait_for_status(lambda status: status.epsilon == pytest.approx(2, rel=1e-3), "only the log is known")
+        output = run_padsum("status", directory, expected_exit_code=None).stdout
+        assert "an upper bound unless only disconnected hospitals know of a higher budget" in " ".join(output.split())

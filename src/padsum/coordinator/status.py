@@ -161,7 +161,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     job: JobProgress | None = None
     # The job's patient-level epsilon so far, or None without privacy.
     epsilon: float | None = None
-    # A forced recovery may have lost closed rounds of the job, so `epsilon` is that of its whole budget.
+    # A forced recovery may have lost closed rounds of the job, so `epsilon` is that of its whole budget, as far as
+    # the log and the connected hospitals know it.
     is_epsilon_bound: bool = False
     is_job_finished: bool = False
     expired_key_bytes: int = 0

@@ -9,6 +9,10 @@ from padsum.formatting import format_bytes, format_names, replace_control_charac
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
+_EPSILON_BOUND_TEXT = (
+    "a recovery may have lost rounds, so this is an upper bound unless only disconnected hospitals know of a higher "
+    "budget"
+)
 
 
 def format_status(status: FederationStatus, shows_all_jobs: bool = True) -> str:
@@ -128,7 +132,7 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         yield (
             "Privacy",
             f"{unit}-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}"
-            + ("; an upper bound, because a recovery may have lost rounds" if status.is_epsilon_bound else ""),
+            + (f"; {_EPSILON_BOUND_TEXT}" if status.is_epsilon_bound else ""),
         )
     if progress.evaluations:
         latest = progress.evaluations[-1]
