@@ -164,7 +164,9 @@ def test_recovery_property_catches_planted_stall(monkeypatch, name):
 
 
 @pytest.mark.xfail(
-    reason="after each retry of the only spare hospital, three rounds await it", strict=True, raises=ViolationError
+    reason="after each retry of the only spare hospital, three rounds await it",
+    strict=True,
+    raises=pytest.RaisesExc(ViolationError, match="^recovery: rounds resume at share="),
 )
 def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_line():
     SmallRecoverySimulation(7203013).run()
