@@ -72,6 +72,9 @@ Data with about three findings per image pays most (prevalences from 10% to 40%,
 
 Standard errors are about 0.03, so 0.29 is not clearly below 0.3, and these seeds also chose W. One label has no image with several findings, so it was not measured again.
 
+The rosters in between, whose contrast norm also rose, were checked on the fresh seeds 8600 to 8603, for label 13 of `0.02,0.3,0.3` and without liars.
+In the columns' order, 14 hospitals gave 0.22, 0.49, 0.33 and 0.37, and 20 hospitals 0.16, 0.40, 0.24 and 0.29. Training alone gave at most 0.18.
+
 Whole simulated jobs on the fresh seeds 9100 to 9102, with this change and [the fewer pairs](kept-pairs.md). Each job's own noise moves its AUC by about 0.004.
 
 | Hospitals, labels, patients | Before | Now | Aim |
