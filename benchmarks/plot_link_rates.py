@@ -1,4 +1,4 @@
-"""Plot updates per hour against the link rate into docs/link-rates.svg. Needs `pip install matplotlib`.
+"""Plot updates per hour against the link rate into journal/decisions/link-rates.svg. Needs matplotlib.
 
 The lines are the planner's key budget. The points are in link_rates.csv, each from one run of
 `padsum bench scenarios/no_faults.toml --scheme SCHEME --graph-degree N --set key.rate_bytes_per_s=RATE --duration S`.
@@ -59,7 +59,7 @@ def main() -> None:
     axes.set_title("40 hospitals, no dropouts: key budget (lines) and measurements (points)")
     axes.grid(alpha=0.3)
     axes.legend()
-    figure.savefig(DIRECTORY.parent / "docs" / "link-rates.svg", metadata={"Date": None})
+    figure.savefig(DIRECTORY.parent / "journal" / "decisions" / "link-rates.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

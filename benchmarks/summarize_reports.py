@@ -1,4 +1,4 @@
-"""Print the scenario table of docs/performance.md from the reports of `padsum bench`.
+"""Print a table of scenarios and their targets from the reports of `padsum bench`.
 
 Runs are grouped by scenario name and scheme, so pass only runs without overrides. Exits with 1 if the worst run of a
 scenario misses a target, or if a run is interrupted or has a violation, missing evidence or a crash.
@@ -75,7 +75,9 @@ TARGETS: dict[str, dict[str, float]] = {
     "narrow_coordinators": {"updates_per_hour": 43_000},
     "disk_loss": {"gap_max_s": 25},
     "unlimited_key": {"rounds_per_hour": 28_000, "mean_participants": 30, "gap_p99_s": 1},
-    "wan": {"updates_per_hour": 135_000},
+    "jobs_unlimited_key": {"updates_per_hour": 1_600_000},
+    "site_churn": {"updates_per_hour": 100_000, "mean_participants": 23, "gap_max_s": 4},
+    "wan": {"updates_per_hour": 150_000, "mean_participants": 31},
     "wan_unlimited_key": {"rounds_per_hour": 7_200, "mean_participants": 30},
     "slow_uplinks": {"saved_rounds": 6, "mean_participants": 33, "abandoned_rounds": 1},
     "whole_network": {"saved_rounds": 4, "mean_participants": 33, "hospital_mb": 700, "coordinator_mb": 2000},

@@ -1,6 +1,6 @@
 # Figures of version 0.2.0
 
-The measurements behind docs/performance.md, at commit `130167d`, with the comparisons that the manual omits.
+The measurements behind [the manual of that release](figures-0.4.md), at commit `130167d`, with the comparisons that the manual omits.
 
 ## Against version 0.1.0, alternately on 32 cores
 

@@ -154,7 +154,7 @@ The two gaps above 17 s each span a power loss of all coordinators and a 12 s pa
 leader suspended ten hospitals for 5 s because they could not reach a key server at the other site.
 
 **Scenarios.** Twelve shipped scenarios, and `reference` on 2 cores, ran three times each, with no violation, crash or
-missed target. [The performance page](../../docs/performance.md) has their figures.
+missed target. [figures-0.4.md](figures-0.4.md) has their figures.
 
 6. **A hospital with standard-only devices crashed when it started on a disk that was both empty and full** (fixed in
    adb2915). It could not create `seen-key-ids/`. It held no key then, and rejoined after its restart. The directory is
