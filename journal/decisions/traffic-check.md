@@ -126,3 +126,44 @@ Each planted error of the short test now runs only the check that must report it
 2. Simulation seed 7100034 with `--recovery`, at 76870cbd: no round within 24.9 s. The first guess was the scheduler, since a fifth of the links were dead.
    In fact a random wall clock had dated an absent disk's lost round (2.95e9) after the recovery (2.41e9), so the replicas asked for the second `padsum recover` that `replication.md` describes.
    The other modes' operator gives it, and the recovery property's did not. It now does, within the same timeout; that seed then resumes after 4 s.
+3. Seed 7203013 with `--small`, open: 11 hospitals, an unpaced job, and one line that stays stalled. After each retry of that site, three rounds each await it for up to 2.7 s.
+   Six windows of 15 s had 0.49, 1.04, 0.61, 1.04, 0.79 and 1.04 of the earlier rate. The property measured 0.52, and needs 0.58.
+4. Seed 7200094 with `--recovery`, open: with 40% of the links dead, three windows of 9 s after an outage of a third of the sites had 0.69, 0.81 and 0.69 of the earlier rate. The property needs 0.7.
+   The first guess was a lucky baseline, but without the faults four windows had 0.86 to 1.13. The cause is unknown.
+
+The last two cost only throughput, and came after the code was frozen. Each has a strict expected failure in `tests/simulation/test_recovery_property.py`.
+
+### Runs before the freeze
+
+Traffic seeds 41001 to 41008, 41105 and 41111, on commits from 76870cbd to 64a3c91a, gave find 1. Of 670 simulation seeds (350 default, 130 `--cohorts`, 110 `--learning`, 40 `--small`, 40 `--recovery`), one gave find 2.
+
+### Runs on the frozen code
+
+All ran at e8cde23b, on a shared machine with 32 cores and a load of 50 to 140, and none was repeated. Until this entry, `src/` has since changed only in a PyTorch module's fingerprint and in one sentence of `padsum status`. Neither tool runs the first, or reads the second.
+
+`python -m tests.traffic --seed N --duration 240` found no violation:
+
+| Seed | Saved rounds | Uploads | Timed faults | Losses of a majority | Growths, shrinks | Moved coordinators, key servers | Lost ledgers | Refusals |
+|---|---|---|---|---|---|---|---|---|
+| 42001 | 773 | 11,785 | 30 | 1 | 1, 1 | 0, 1 | 2 | 2 |
+| 42002 | 857 | 14,197 | 35 | 2 | 0, 1 | 1, 1 | 4 | 3 |
+| 42003 | 512 | 8,185 | 34 | 2 | 0, 1 | 0, 2 | 3 | 1 |
+| 42004 | 194 | 3,227 | 34 | 3 | 1, 0 | 1, 2 | 4 | 3 |
+| 42005 | 1,096 | 17,022 | 35 | 1 | 2, 1 | 1, 0 | 4 | 4 |
+| 42006 | 798 | 12,266 | 33 | 2 | 1, 0 | 1, 2 | 2 | 3 |
+| 42007 | 538 | 9,546 | 31 | 1 | 0, 0 | 0, 2 | 2 | 2 |
+| 42008 | 268 | 4,301 | 31 | 1 | 0, 0 | 0, 1 | 2 | 2 |
+| 42009 | 871 | 14,581 | 34 | 2 | 1, 0 | 0, 2 | 2 | 3 |
+| 42010 | 910 | 14,224 | 34 | 1 | 2, 1 | 0, 1 | 2 | 3 |
+| All | 6,817 | 109,334 | 331 | 16 | 8, 5 | 4, 14 | 27 | 26 |
+
+They also had 8 rotations of the authority, 27 changes of members or their keys, 7 periods of read errors, and 71 backups or prunes. Only seed 42010 added a key server, and only 42007 had the large job.
+The slowest liveness wait that was noticed took 99 s of the permitted 180, in seed 42005 after the restart of all coordinators. That run was not kept, so the cause is unknown.
+
+| `python -m tests.simulation` | Seeds | Saved rounds of the passing seeds | CPU-seconds per seed | Failures |
+|---|---|---|---|---|
+| 7205000 7206400 | 1,400 | 5,758 | 2.2 | 0 |
+| 7204000 7204200 `--cohorts` | 200 | 2,222 | 5.6 | 0 |
+| 7201000 7201100 `--learning` | 100 | 955 | 7.8 | 0 |
+| 7203000 7203200 `--small` | 200 | 4,511 | 15 | find 3 |
+| 7200000 7200100 `--recovery` | 100 | 3,612 | 31 | find 4 |
