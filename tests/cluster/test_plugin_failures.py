@@ -11,7 +11,9 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture
 def cluster(tmp_path):
-    with start_idle_cluster(tmp_path, {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}) as cluster:
+    # A pause lets active rounds finish, so with overlapping ones the round count would depend on the machine's speed.
+    learning = {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}
+    with start_idle_cluster(tmp_path, learning, rounds={"interval_s": 0, "max_active_rounds": 1}) as cluster:
         yield cluster
 
 

@@ -20,8 +20,8 @@ from padsum.learning.model import create_model
 from padsum.operations.doctor import check_bundle
 from padsum.operations.limits import accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
-from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Beacon, JobAccepted
+from padsum.protocol.log import ModelVersion, RoundSaved
+from padsum.protocol.messages import Beacon, JobAccepted, LogHead
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
@@ -158,6 +158,14 @@ def list_saved_ids(config):
 def test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds(config):
     send_updates(Site(config), 1, 2)
     Site(config).sent.record_inclusion(0, build_acceptance(1))
+    assert list_saved_ids(config) == [1]
+
+
+def test_round_that_is_saved_after_the_site_has_unsubscribed_is_recorded(config):
+    send_updates(site := Site(config), 1, 2)
+    for round_id, participant_ids in ((1, (config.hospital_id,)), (2, ())):
+        body = mock.Mock(RoundSaved, round_id=round_id, participant_ids=participant_ids)
+        site.sent.record_inclusion(0, LogHead(mock.Mock(body=body)))
     assert list_saved_ids(config) == [1]
 
 

@@ -20,7 +20,7 @@ from padsum.hospital.sent_log import (
     sync_records,
 )
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import MAX_JOB_COUNT, CoordinatorMessage, HospitalMessage, JobAccepted, Publish
+from padsum.protocol.messages import MAX_JOB_COUNT, CoordinatorMessage, HospitalMessage, JobAccepted, LogHead, Publish
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 from padsum.system_errors import describe_error
@@ -91,7 +91,7 @@ class SentRecorder:
         round_ids: tuple[int, ...] = ()
         if isinstance(message, JobAccepted):
             round_ids = message.included_round_ids
-        elif isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
+        elif isinstance(message, Publish | LogHead) and isinstance(body := message.entry.body, RoundSaved):
             round_ids = (body.round_id,) if self._hospital_id in body.participant_ids else ()
         for round_id in self._uploads.keys() & round_ids:
             origin = self._uploads[round_id]._replace(coordinator_id=coordinator_id)
