@@ -399,3 +399,4 @@ A model that had written none of them read the lines that the tests have lost or
 | 76870cbd, in the source: `wait_for_count` waits up to 10 s for the disks | It reports no growth early. The condition is unchanged: the leader has only the new count, and every replica's disk has recorded the commit index of the first such status. Only the timeout grew. A test of a disk that stays behind is added |
 | 1328382c: `test_own_data_and_models.py` applies its 180 s to each round, instead of to the whole job | Old test wrong: it timed the machine, and 26 of 40 rounds were saved on two shared cores. **Looser in time only:** a stall still fails after 180 s, a job that never ends after pytest's 600 s, and the results' assertions are unchanged. A job that is three times slower would now pass, which the benchmarks must show |
 | 67f47f96: a new expected failure for seed 7203013 | Replaces no assertion. It accepted any `ViolationError`, so also one of another promise, and now only the low rate |
+| e898b8f3: `test_plugin_failures.py` sets `max_active_rounds = 1` | Old test depended on a race: on two cores a second round was active at the detection, and a pause lets it finish, as the manual now states. Same assertions, still with exactly one round per pause. **Narrower:** no test covers this pause with the default of 3 active rounds, where up to 2 more rounds spend budget. Read, not run |
