@@ -17,6 +17,12 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 - On `reference`, the first working version (`f2e219b`) gave 79,060 updates/h with 344 KB of key each, and the next run, of `535b7e0e`, 155,920 with 165 KB.
 - Flower's rounds took 1.89, 1.75, 1.77, 1.81 and 1.75 s; 2.06, 2.03, 2.00, 1.87 and 1.76 s; and 2.09, 2.12, 2.08, 2.01 and 2.24 s, with 31 worker processes.
   The runs of `unlimited_key` between them had median gaps of 0.131, 0.129 and 0.130 s.
+- At `1c9f68c4`, three alternating pairs put `field_network` 0.9% below 0.4.0. `disk_loss` seemed to lose 7% across two machines, and gained 1.5% in a pair on one.
+- `half_links` saved 32 rounds in both runs, against 33 in 0.4.0's one run: a loss of 3.2%. One hospital was in none of them, and in one round with 0.4.0.
+- One of the three runs of `site_churn` had a gap of 9.2 s and three abandoned rounds, on an idle host. Its history was not kept, and the cause is not known.
+- `consortium` gave 176,816, 179,207 and 171,648 weighted updates/h, with every interval on time. Rounds listed 97.2% of their cohort, and every member was in at least 75% of a job's rounds. In `cohorts`, these were 97.9% and 88%.
+- With `key.standard_only`, the job on all sites of `shared_capacity` missed interval 3, 0 and 3. Each run had only 3 cores, and took 410 ms of CPU per update instead of 180 ms. More cores were not tried.
+- The replica that joined 1,000,000 rounds used 25.2 CPU-seconds in its 31.1 s, beside four scenarios. `real_training` did not start, since its data file was not on the machine.
 
 **Not compared with 0.4.0:** `full_range`, `hospitals_400`, `hospitals_1000`, `hospitals_3000`, `key_outage`, `narrow_coordinators`, `real_training`, `replica_loss_3`, `replica_loss_5`, `soak`, `straggler` and `whole_network`.
 
@@ -29,6 +35,12 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 | 2 | all_faults | `ac01ed3` | 7 | 102,900 | 29.5 | 9.44 | 208 | 291/25 | 139 | 104/198 | 41 |
 | 2 | all_faults†‡ | `535b7e0e` | 7 | 54,084 | 30.1 | 19.78 | 253 | 150/24 | 246 | 116/191 | 41 |
 | 3 | all_faults | `036a08ef` | 7 | 99,852 | 29.6 | 13.71 | 206 | 281/27 | 147 | 110/205 | 40 |
+| 4 | cohorts | `1c9f68c4` | 7 | 186,560 | 23.5 | 2.53 | 138 | 397/5 | 63 | 126/216 |  |
+| 4 | cohorts | `1c9f68c4` | 7 | 188,420 | 23.5 | 2.50 | 137 | 401/3 | 64 | 129/216 |  |
+| 4 | cohorts | `1c9f68c4` | 7 | 188,000 | 23.5 | 2.22 | 137 | 400/4 | 60 | 119/217 |  |
+| 4 | consortium | `1c9f68c4` | 11 | 151,398 | 29.1 | 18.10 | 172 | 709/7 | 78 | 476/905 |  |
+| 4 | consortium | `1c9f68c4` | 11 | 153,735 | 29.2 | 17.61 | 168 | 717/5 | 77 | 476/966 |  |
+| 4 | consortium | `1c9f68c4` | 10 | 145,749 | 28.8 | 18.48 | 175 | 689/2 | 79 | 483/989 |  |
 | 1 | crashes | `ac01ed3` | 8 | 78,340 | 28.4 | 3.42 | 177 | 138/0 | 177 | 98/156 | 11 |
 | 1 | crashes‡ | `76870cbd` | 8 | 74,340 | 28.4 | 2.37 | 179 | 131/0 | 178 | 102/153 | 8 |
 | 2 | crashes†‡ | `ac01ed3` | 8 | 75,480 | 28.4 | 3.21 | 177 | 133/0 | 188 | 98/158 | 11 |
@@ -38,17 +50,30 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 | 1 | dead_links | `76870cbd` | 8 | 98,660 | 37.4 | 3.17 | 204 | 132/0 | 75 | 103/161 | 89 |
 | 2 | degraded_leader† | `ac01ed3` | 6 | 122,620 | 31.4 | 3.35 | 186 | 195/2 | 98 | 108/174 | 70 |
 | 2 | degraded_leader† | `535b7e0e` | 6 | 133,360 | 31.2 | 5.04 | 170 | 214/0 | 81 | 110/172 | 70 |
-| 2 | disk_loss | `ac01ed3` | 6 | 159,516 | 31.9 | 7.08 | 166 | 416/1 | 70 | 114/171 | 63 |
+| 2 | disk_loss‡ | `ac01ed3` | 6 | 159,516 | 31.9 | 7.08 | 166 | 416/1 | 70 | 114/171 | 63 |
 | 2 | disk_loss†‡ | `535b7e0e` | 6 | 125,916 | 31.3 | 9.81 | 174 | 335/3 | 98 | 114/174 | 72 |
-| 3 | disk_loss | `036a08ef` | 6 | 147,972 | 32.1 | 8.11 | 164 | 384/2 | 70 | 112/173 | 68 |
+| 3 | disk_loss‡ | `036a08ef` | 6 | 147,972 | 32.1 | 8.11 | 164 | 384/2 | 70 | 112/173 | 68 |
+| 4 | disk_loss | `ac01ed3` | 6 | 152,472 | 32.1 | 7.42 | 166 | 396/3 | 70 | 112/187 | 68 |
+| 4 | disk_loss | `1c9f68c4` | 6 | 154,788 | 32.2 | 7.06 | 165 | 401/1 | 64 | 113/174 | 75 |
 | 2 | faulty_hospitals† | `ac01ed3` | 6 | 169,420 | 33.5 | 2.33 | 162 | 253/0 | 79 | 106/172 | 4 |
 | 2 | faulty_hospitals† | `535b7e0e` | 6 | 168,600 | 33.6 | 2.32 | 161 | 251/0 | 69 | 110/153 | 4 |
+| 4 | field_network | `ac01ed3` | 8 | 115,140 | 32.5 | 6.04 | 190 | 177/4 | 191 | 127/178 | 19 |
+| 4 | field_network | `1c9f68c4` | 8 | 117,140 | 32.4 | 6.17 | 189 | 181/4 | 155 | 138/167 | 19 |
+| 4 | field_network | `ac01ed3` | 8 | 117,360 | 32.4 | 6.17 | 190 | 181/4 | 183 | 126/177 | 18 |
+| 4 | field_network | `1c9f68c4` | 8 | 115,700 | 32.5 | 6.34 | 191 | 178/4 | 159 | 139/171 | 26 |
+| 4 | field_network | `ac01ed3` | 8 | 116,980 | 32.5 | 5.92 | 187 | 180/3 | 179 | 128/176 | 18 |
+| 4 | field_network | `1c9f68c4` | 8 | 115,900 | 32.6 | 6.23 | 190 | 178/4 | 157 | 136/171 | 19 |
 | 2 | field_network, 100 s‡ | `ac01ed3` | 8 | 110,233 | 32.2 | 6.55 | 196 | 95/2 | 191 | 121/162 | 17 |
 | 2 | field_network, 100 s‡ | `535b7e0e` | 8 | 101,628 | 32.8 | 5.69 | 198 | 86/3 | 160 | 129/159 | 24 |
-| 3 | half_links | `036a08ef` | 3 | 22,540 | 35.2 | 16.09 | 536 | 32/0 | 193 | 108/215 | 0 |
+| 3 | half_links‡ | `036a08ef` | 3 | 22,540 | 35.2 | 16.09 | 536 | 32/0 | 193 | 108/215 | 0 |
+| 4 | half_links | `ac01ed3` | 5 | 23,280 | 35.3 | 16.53 | 519 | 33/0 | 188 | 104/249 | 3 |
+| 4 | half_links | `1c9f68c4` | 5 | 22,540 | 35.2 | 16.08 | 537 | 32/0 | 183 | 105/208 | 0 |
 | 3 | hospitals_1000 | `036a08ef` | 32 | 788,114 | 842.0 | 18.52 | 327 | 26/4 | 106 | 136/646 | 19 |
 | 1 | hospitals_150 | `ac01ed3` | 16 | 614,660 | 106.0 | 2.13 | 235 | 290/0 | 73 | 116/195 | 19 |
 | 1 | hospitals_150 | `76870cbd` | 16 | 639,841 | 105.9 | 4.04 | 256 | 302/1 | 67 | 120/192 | 20 |
+| 4 | jobs_unlimited_key | `1c9f68c4` | 32 | 1,541,070 | 38.3 | 2.14 | 150 | 447/0 | 44 | 173/263 | 89 |
+| 4 | jobs_unlimited_key | `1c9f68c4` | 32 | 1,523,610 | 38.6 | 1.85 | 151 | 439/0 | 45 | 182/256 | 90 |
+| 4 | jobs_unlimited_key | `1c9f68c4` | 32 | 1,614,150 | 38.4 | 2.01 | 150 | 467/0 | 43 | 181/250 | 87 |
 | 1 | large_update | `ac01ed3` | 8 | 105,940 | 29.6 | 3.13 | 1786 | 179/0 | 246 | 225/370 | 48 |
 | 1 | large_update | `76870cbd` | 8 | 107,200 | 30.8 | 2.98 | 2046 | 174/0 | 245 | 319/374 | 68 |
 | 1 | leader_failover | `ac01ed3` | 8 | 150,100 | 32.2 | 2.02 | 165 | 233/2 | 84 | 108/156 | 71 |
@@ -61,10 +86,28 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 | 2 | partial_partitions† | `535b7e0e` | 6 | 119,880 | 30.4 | 5.08 | 187 | 197/4 | 87 | 112/173 | 58 |
 | 2 | reference†‡ | `f2e219b` | 6 | 79,060 | 36.6 | 2.76 | 344 | 108/0 | 97 | 92/228 | 86 |
 | 2 | reference†‡ | `535b7e0e` | 6 | 155,920 | 31.8 | 2.46 | 165 | 245/0 | 74 | 111/155 | 71 |
+| 4 | reference | `ac01ed3` | 7 | 161,900 | 32.4 | 1.59 | 168 | 250/0 | 68 | 109/155 | 73 |
+| 4 | reference | `1c9f68c4` | 7 | 161,300 | 32.4 | 1.94 | 167 | 249/0 | 64 | 110/154 | 73 |
+| 4 | reference | `ac01ed3` | 7 | 162,020 | 32.3 | 2.07 | 168 | 251/0 | 68 | 109/157 | 73 |
+| 4 | reference | `1c9f68c4` | 7 | 162,100 | 32.4 | 1.97 | 168 | 250/0 | 63 | 108/158 | 73 |
+| 4 | reference | `ac01ed3` | 7 | 160,560 | 32.2 | 4.16 | 166 | 249/0 | 66 | 107/159 | 68 |
+| 4 | reference | `1c9f68c4` | 7 | 162,440 | 32.4 | 2.00 | 167 | 251/0 | 64 | 112/153 | 73 |
 | 2 | regions | `ac01ed3` | 2 | 16,600 | 37.7 | 16.87 | 184 | 22/0 | 237 | 97/149 | 86 |
 | 2 | regions† | `535b7e0e` | 2 | 16,600 | 37.7 | 20.04 | 184 | 22/0 | 258 | 99/143 | 86 |
+| 4 | shared_capacity | `1c9f68c4` | 3 | 18,816 | 25.9 | 10.27 | 133 | 99/0 | 180 | 103/153 |  |
+| 4 | shared_capacity | `1c9f68c4` | 3 | 18,801 | 25.9 | 9.67 | 133 | 99/0 | 178 | 105/153 |  |
+| 4 | shared_capacity | `1c9f68c4` | 3 | 18,632 | 25.9 | 11.06 | 135 | 98/1 | 177 | 106/157 |  |
+| 4 | shared_capacity, `key.standard_only` | `1c9f68c4` | 3 | 16,847 | 25.8 | 27.84 | 151 | 89/1 | 419 | 120/175 |  |
+| 4 | shared_capacity, `key.standard_only` | `1c9f68c4` | 3 | 16,979 | 25.7 | 30.27 | 151 | 90/1 | 420 | 123/169 |  |
+| 4 | shared_capacity, `key.standard_only` | `1c9f68c4` | 3 | 17,155 | 25.7 | 27.45 | 148 | 91/0 | 407 | 121/171 |  |
 | 1 | silent_dropouts | `ac01ed3` | 8 | 78,780 | 28.3 | 2.79 | 171 | 139/0 | 81 | 102/154 | 55 |
 | 1 | silent_dropouts | `76870cbd` | 8 | 79,360 | 28.3 | 3.02 | 170 | 140/0 | 70 | 105/154 | 63 |
+| 4 | site_churn | `ac01ed3` | 5 | 24,990 | 26.9 | 8.76 | 245 | 31/1 | 148 | 101/162 | 45 |
+| 4 | site_churn | `1c9f68c4` | 5 | 99,871 | 25.6 | 3.16 | 181 | 130/0 | 66 | 106/152 | 45 |
+| 4 | site_churn | `ac01ed3` | 5 | 23,670 | 27.2 | 8.69 | 231 | 29/1 | 152 | 99/164 | 48 |
+| 4 | site_churn | `1c9f68c4` | 5 | 106,080 | 25.6 | 2.86 | 176 | 138/0 | 62 | 107/149 | 45 |
+| 4 | site_churn | `ac01ed3` | 5 | 24,780 | 27.5 | 8.78 | 266 | 30/0 | 146 | 101/164 | 47 |
+| 4 | site_churn | `1c9f68c4` | 5 | 96,630 | 25.4 | 9.23 | 189 | 127/3 | 64 | 107/151 | 46 |
 | 1 | site_outages | `ac01ed3` | 8 | 201,840 | 38.4 | 2.28 | 136 | 263/6 | 60 | 104/166 | 81 |
 | 1 | site_outages | `76870cbd` | 8 | 199,920 | 38.0 | 2.50 | 136 | 263/6 | 55 | 109/160 | 83 |
 | 1 | skewed_links | `ac01ed3` | 8 | 108,500 | 35.7 | 3.58 | 233 | 152/0 | 86 | 103/169 | 84 |
@@ -87,6 +130,12 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 | 2 | unlimited_key | `535b7e0e` | 32 | 831,660 | 31.5 | 1.11 | 197 | 440/0 | 52 | 119/164 | 73 |
 | 2 | unlimited_key | `535b7e0e` | 32 | 839,760 | 31.4 | 0.93 | 202 | 446/0 | 52 | 124/161 | 73 |
 | 3 | vision_transformer | `036a08ef` | 8 | 1,440 | 12.0 | 29.39 | 95205 | 4/0 | 13779 | 1132/1988 | 100 |
+| 4 | wan | `ac01ed3` | 6 | 127,460 | 31.4 | 2.65 | 181 | 203/0 | 77 | 108/167 | 71 |
+| 4 | wan | `1c9f68c4` | 6 | 142,440 | 30.8 | 2.42 | 166 | 231/0 | 67 | 108/156 | 71 |
+| 4 | wan | `ac01ed3` | 6 | 126,960 | 31.4 | 2.81 | 177 | 202/0 | 75 | 110/164 | 71 |
+| 4 | wan | `1c9f68c4` | 6 | 143,220 | 30.9 | 2.77 | 167 | 232/0 | 66 | 110/158 | 69 |
+| 4 | wan | `ac01ed3` | 6 | 123,500 | 31.5 | 2.71 | 179 | 196/1 | 76 | 109/167 | 70 |
+| 4 | wan | `1c9f68c4` | 6 | 142,900 | 30.8 | 2.63 | 167 | 232/0 | 67 | 108/160 | 71 |
 | 2 | wan_failover, 100 s | `ac01ed3` | 8 | 127,656 | 31.1 | 2.89 | 171 | 114/1 | 87 | 103/166 | 70 |
 | 2 | wan_failover, 100 s | `535b7e0e` | 8 | 135,000 | 31.0 | 3.11 | 172 | 121/2 | 78 | 106/161 | 68 |
 | 2 | wan_unlimited_key | `ac01ed3` | 8 | 270,725 | 33.7 | 1.70 | 194 | 134/0 | 58 | 105/168 | 69 |
