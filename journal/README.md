@@ -120,6 +120,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [aggregators](decisions/aggregators.md), [cpu-per-update](decisions/cpu-per-update.md), [round-cpu](decisions/round-cpu.md) | Beyond one event loop; the CPU time of an update |
 | | [cpu-structure](decisions/cpu-structure.md) | Wakeups, key calls and the leader's thread; why 33 ms per update is out of reach |
 | | [losses-against-0.4.0](decisions/losses-against-0.4.0.md) | Why `field_network` and `crashes` had become slower |
+| | [figures-0.5](decisions/figures-0.5.md), [figures-0.4](decisions/figures-0.4.md) | Every timed run of 0.5.0; the figures of earlier releases |
 
 ## Switches that are off by default
 

@@ -33,4 +33,4 @@ The list of asserting operators is by name, and can miss one. It also holds harm
 
 ## Check on a GPU
 
-`tests/learning/pytorch/test_devices.py`, `tests/datasets/backbones/test_hugging_face.py` and `benchmarks/gpu_modules.py` are the check. They have not run on a GPU yet; without one, the first runs on a second copy on the CPU.
+`tests/learning/pytorch/test_devices.py`, `tests/datasets/backbones/test_hugging_face.py` and `benchmarks/gpu_modules.py` are the check. They have not run on a GPU, since none was available; without one, the first runs on a second copy on the CPU.

@@ -89,7 +89,8 @@ def test_device_gives_the_results_of_the_cpu(create_model, device_context, caplo
     parameters += np.float32(np.random.default_rng(1).normal(0, 0.05, len(parameters)))
     for compute in (
         lambda item: item.sum_gradients(parameters, inputs, labels, weights, CLIP),
-        lambda item: item.sum_features(parameters, inputs, weights),
+        # A center is computed only with the encoder that the job starts with.
+        lambda item: item.sum_features(reference.get_initial_parameters(), inputs, weights),
         lambda item: item.compute_logits(parameters, inputs),
     ):
         expected = compute(reference)
