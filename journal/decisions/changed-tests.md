@@ -400,3 +400,4 @@ A model that had written none of them read the lines that the tests have lost or
 | 1328382c: `test_own_data_and_models.py` applies its 180 s to each round, instead of to the whole job | Old test wrong: it timed the machine, and 26 of 40 rounds were saved on two shared cores. **Looser in time only:** a stall still fails after 180 s, a job that never ends after pytest's 600 s, and the results' assertions are unchanged. A job that is three times slower would now pass, which the benchmarks must show |
 | 67f47f96: a new expected failure for seed 7203013 | Replaces no assertion. It accepted any `ViolationError`, so also one of another promise, and now only the low rate |
 | e898b8f3: `test_plugin_failures.py` sets `max_active_rounds = 1` | Old test depended on a race: on two cores a second round was active at the detection, and a pause lets it finish, as the manual now states. Same assertions, still with exactly one round per pause. **Narrower:** no test covers this pause with the default of 3 active rounds, where up to 2 more rounds spend budget. Read, not run |
+| 57f1d0d8: `test_devices.py` passes the initial parameters to `sum_features`, instead of perturbed ones | Old test wrong since a6ea79a7. **The refusal hides no bug:** centering needs `round_count == 0`, so a repeat has the signed parameters too; a warm start with an encoder has no centering round; and `job start` without a model file recomputes the fingerprint. Same tolerance. **Slightly narrower:** it would now pass if `sum_features` ignored `parameters` on the device. Gradients and logits still use perturbed ones. Read, not run |
