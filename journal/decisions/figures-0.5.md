@@ -12,7 +12,7 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 - **A contended host looks like a regression.** In one slot, the virtual CPUs waited 3,142 s for the host, against 12 s in the slot of 0.4.0, and `all_faults` seemed to lose 47%. Repeated on another machine, it lost 3.0%,
   with a gap of 13.7 s instead of 9.4 s. That is at the limit, and one run cannot settle it. In the next two slots, they waited 1,033 s (0.4.0) and 554 s, which favours the new version in those pairs.
 - `large_update` keeps its rate, but takes 15% more key per update and 319 MB per hospital instead of 225 MB. `hospitals_150` takes 9% more key. The causes are not known.
-- `hospitals_1000` gave 788,000 updates/h, where `d7b56f13` had 1,059,000 on another machine. The CPUs waited 144 s for the host. It was not paired, so a real loss is not excluded.
+- `hospitals_1000` gave 788,000 updates/h, where `d7b56f13` had 1,059,000 on another machine. The CPUs waited 144 s for the host. A later pair gave 979,000 at `1c9f68c4` and 548,000 for 0.4.0, but the CPUs waited 96 s and 990 s, so it shows no gain either.
 - `uneven_links`, `hospitals_150`, `standard_devices`, `partial_partitions` and `unlimited_key` miss the same targets in 0.4.0.
 - On `reference`, the first working version (`f2e219b`) gave 79,060 updates/h with 344 KB of key each, and the next run, of `535b7e0e`, 155,920 with 165 KB.
 - Flower's rounds took 1.89, 1.75, 1.77, 1.81 and 1.75 s; 2.06, 2.03, 2.00, 1.87 and 1.76 s; and 2.09, 2.12, 2.08, 2.01 and 2.24 s, with 31 worker processes.
@@ -24,7 +24,7 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 - With `key.standard_only`, the job on all sites of `shared_capacity` missed interval 3, 0 and 3. Each run had only 3 cores, and took 410 ms of CPU per update instead of 180 ms. More cores were not tried.
 - The replica that joined 1,000,000 rounds used 25.2 CPU-seconds in its 31.1 s, beside four scenarios. `real_training` did not start, since its data file was not on the machine.
 
-**Not compared with 0.4.0:** `full_range`, `hospitals_400`, `hospitals_1000`, `hospitals_3000`, `key_outage`, `narrow_coordinators`, `real_training`, `replica_loss_3`, `replica_loss_5`, `soak`, `straggler` and `whole_network`.
+**Not compared with 0.4.0:** `full_range`, `hospitals_400`, `hospitals_3000`, `key_outage`, `narrow_coordinators`, `real_training`, `replica_loss_3`, `replica_loss_5`, `soak`, `straggler` and `whole_network`.
 
 ## Every run
 
@@ -68,7 +68,9 @@ One pair screened each scenario, and a loss was repeated. Three pairs of all 40 
 | 3 | half_links‡ | `036a08ef` | 3 | 22,540 | 35.2 | 16.09 | 536 | 32/0 | 193 | 108/215 | 0 |
 | 4 | half_links | `ac01ed3` | 5 | 23,280 | 35.3 | 16.53 | 519 | 33/0 | 188 | 104/249 | 3 |
 | 4 | half_links | `1c9f68c4` | 5 | 22,540 | 35.2 | 16.08 | 537 | 32/0 | 183 | 105/208 | 0 |
-| 3 | hospitals_1000 | `036a08ef` | 32 | 788,114 | 842.0 | 18.52 | 327 | 26/4 | 106 | 136/646 | 19 |
+| 3 | hospitals_1000‡ | `036a08ef` | 32 | 788,114 | 842.0 | 18.52 | 327 | 26/4 | 106 | 136/646 | 19 |
+| 5 | hospitals_1000† | `ac01ed3` | 32 | 548,352 | 846.2 | 31.10 | 384 | 18/3 | 140 | 152/793 | 6 |
+| 5 | hospitals_1000 | `1c9f68c4` | 32 | 979,455 | 850.2 | 10.47 | 302 | 32/2 | 88 | 138/696 | 19 |
 | 1 | hospitals_150 | `ac01ed3` | 16 | 614,660 | 106.0 | 2.13 | 235 | 290/0 | 73 | 116/195 | 19 |
 | 1 | hospitals_150 | `76870cbd` | 16 | 639,841 | 105.9 | 4.04 | 256 | 302/1 | 67 | 120/192 | 20 |
 | 4 | jobs_unlimited_key | `1c9f68c4` | 32 | 1,541,070 | 38.3 | 2.14 | 150 | 447/0 | 44 | 173/263 | 89 |
