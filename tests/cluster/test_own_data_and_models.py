@@ -4,6 +4,7 @@ import asyncio
 import csv
 import importlib
 import json
+import os
 from dataclasses import replace
 
 import numpy as np
@@ -165,8 +166,10 @@ def test_flower_client_needs_no_imported_data_set(tmp_path):
     trainer = f"flower:{flower_client.__file__}:client_fn"
     for hospital_id in range(HOSPITAL_COUNT):
         np.savez(tmp_path / f"{hospital_id}.npz", features=np.eye(4), labels=np.ones((4, 1)))
+    # All hospitals import Flower within training_s, and share this machine's cores.
+    training_s = max(5, 80 // len(os.sched_getaffinity(0)))
     (tmp_path / "job.toml").write_text(
-        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 4\ntraining_s = 5\ntensor_roles.local = [1]\n'
+        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 4\ntraining_s = {training_s}\ntensor_roles.local = [1]\n'
         f'trainer_options = {{data-directory = "{tmp_path}", feature-count = 4, learning-rate = 0.5}}'
     )
     with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None}) as cluster:
