@@ -4,7 +4,7 @@ import msgspec
 
 # The highest cluster version that this release can read. It may write that version's fields only once the committed
 # roster has it. Until then they are UNSET, so that they are not encoded.
-CLUSTER_VERSION = 1
+CLUSTER_VERSION = 2
 
 AdvisoryValues = dict[str, str | int | float | bool]
 

@@ -10,17 +10,19 @@ import msgspec
 import pytest
 
 import padsum
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.federation import parse_federation
 from padsum.launcher.cluster import list_daemon_names
 from padsum.operations.backup_files import BackupLog
 from padsum.protocol.log import RoundClosed
 from tests.support.cluster import RunningCluster, build_federation_table, run_padsum
 
+NEXT_VERSION = CLUSTER_VERSION + 1
 ADVISORY = {"build": "next", "load": 0.5}
 WRITTEN_BY_DEFAULT = f"    advisory: dict = msgspec.field(default_factory=lambda: {ADVISORY})\n"
 # By file, a line and what the next build has instead.
 CHANGES = {
-    "compatibility.py": [("CLUSTER_VERSION = 1\n", "CLUSTER_VERSION = 2\n")],
+    "compatibility.py": [(f"CLUSTER_VERSION = {CLUSTER_VERSION}\n", f"CLUSTER_VERSION = {NEXT_VERSION}\n")],
     "protocol/round_messages.py": [("tag=True):\n    pass\n", f"tag=True, kw_only=True):\n{WRITTEN_BY_DEFAULT}")],
     "coordinator/requests.py": [("tag=True):\n    pass\n", f"tag=True, kw_only=True):\n{WRITTEN_BY_DEFAULT}")],
     "protocol/assignments.py": [("    plan = RoundPlan(\n", f"    plan = RoundPlan(\n        advisory={ADVISORY},\n")],
@@ -31,7 +33,7 @@ CHANGES = {
         ),
         (
             "    entry = Entry(\n",
-            "    if isinstance(body, RoundSaved) and state.signed_roster.roster.cluster_version >= 2:\n"
+            f"    if isinstance(body, RoundSaved) and state.signed_roster.roster.cluster_version >= {NEXT_VERSION}:\n"
             "        body = replace(body, gated_count=1)\n    entry = Entry(\n",
         ),
         ("    return replace(entry, signature=signer", f"    entry = replace(entry, advisory={ADVISORY})\n@"),
@@ -121,7 +123,7 @@ def test_nodes_upgrade_one_by_one_in_mid_job_and_then_commit_the_cluster_version
         assert not any(b"MessageRefused" in path.read_bytes() for path in cluster.directory.glob("*/audit/*"))
 
         assert "hospital-12 have not reported" in run_next_build(*commit, expected_exit_code=1)
-        assert "The cluster has version 2.\n" in run_next_build(*commit, "--leave-behind")
+        assert f"The cluster has version {NEXT_VERSION}.\n" in run_next_build(*commit, "--leave-behind")
 
         cluster.wait_for_rounds(2)
         status = cluster.wait_for_status(lambda status: status.hospitals[12].state == "outdated", "it is outdated")
