@@ -21,8 +21,8 @@ import psutil
 
 from tests.support.waiting import wait_until
 
-RELEASED_COMMITS = ("8813761", "857656b", "f49cac0", "ac01ed3")
-FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT, FOURTH_COMMIT = RELEASED_COMMITS
+RELEASED_COMMITS = ("8813761", "857656b", "f49cac0", "ac01ed3", "0c82998")
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT, FOURTH_COMMIT, FIFTH_COMMIT = RELEASED_COMMITS
 ARCHIVED_PATTERNS = (
     "backup",
     "dataset",
@@ -66,7 +66,8 @@ CRASH_PATTERNS = (
     "*/hospital-0/tls/certificate.pem",
 )
 DEVICE_FEDERATION = "".join(
-    f'[[hospital]]\n[[hospital.key_device]]\naddress = "kme-{index}.example.org:443"\n' for index in range(12)
+    f'[[hospital]]\n[[hospital.key_device]]\naddress = "kme-{index}.example.org:443"\nmax_key_age_s = 60\n'
+    for index in range(12)
 )
 FEDERATION = """
 hospital_count = 12
@@ -262,7 +263,10 @@ def record_maintenance(release):
         run_command("recover federation --yes")
     with release.start_federation():
         wait_until(lambda: release.get_status().get("is_leader"), "a leader is elected")
-        run_command("job resume federation")
+        if release.commit == FIFTH_COMMIT:  # Its recovery ends the job.
+            run_command("job start federation --set name=third --set parameter_count=1200")
+        else:
+            run_command("job resume federation")
         release.wait_for_rounds(3)
         release.pause_job()
         wait_until(lambda: list(directory.glob("coordinator-2/data/replica/replaced/*")), "entries are set aside")

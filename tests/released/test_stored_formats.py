@@ -27,6 +27,7 @@ from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.weights import get_weights, load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
 from tests.released.recording import (
+    FIFTH_COMMIT,
     FIRST_COMMIT,
     FOURTH_COMMIT,
     RELEASED_COMMITS,
@@ -53,6 +54,7 @@ def release_directory(tmp_path, commit):
 
 only_second_release = pytest.mark.parametrize("commit", [SECOND_COMMIT])
 since_second_release = pytest.mark.parametrize("commit", RELEASED_COMMITS[1:])
+after_crash = pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash", f"{FIFTH_COMMIT}-crash"])
 
 
 def read_expected(release_directory, name):
@@ -121,9 +123,19 @@ def test_hospital_keeps_its_version(release_directory):
     assert read_state(release_directory / "federation/hospital-0/data").version.round_id >= status["version_round_id"]
 
 
+def read_stored_costs(ledger_path):
+    """Return the costs by split and job ID, which is the layout up to 0.4.0."""
+    fields = json.loads(ledger_path.read_text())
+    costs = fields.get("costs", {})
+    for job_id, account in fields.get("jobs", {}).items():
+        for split, cost in account["costs"].items():
+            costs.setdefault(split, {})[job_id] = cost
+    return costs
+
+
 def test_ledger_keeps_every_cost_when_it_is_rewritten(release_directory):
     path = release_directory / "federation/hospital-0/data" / LEDGER_NAME
-    expected_costs = json.loads(path.read_text())["costs"]
+    expected_costs = read_stored_costs(path)
     assert set(expected_costs) >= {"train", "validation"}
     expected_costs["test"] = expected_costs.get("test", {}) | {"later-job": 0.1}
     PrivacyLedger(path).reserve_cost("test", "later-job", 0.1, 0.1)
@@ -154,8 +166,8 @@ def test_bundles_open(release_directory):
 
 @since_second_release
 def test_roster_keeps_its_signature_and_revocation(release_directory, commit):
-    # Release 0.4.0 also signs a roster for an added operator, and revokes a name beside each key.
-    expected_counts = (3, 2) if commit == FOURTH_COMMIT else (2, 1)
+    # Releases from 0.4.0 also sign a roster for an added operator, and revoke a name beside each key.
+    expected_counts = (3, 2) if commit in (FOURTH_COMMIT, FIFTH_COMMIT) else (2, 1)
     directory = release_directory / "federation"
     for name in ("hospital-0", "coordinator-0", "operator-admin"):
         config = load_node_config(directory / name, NodeConfig)
@@ -255,7 +267,9 @@ def test_dataset_matches_no_job_until_its_label_policy_is_stated(release_directo
     run_padsum(*command, "--uncertain", "missing", expected_exit_code=2)
 
 
-@pytest.mark.parametrize("commit", [f"{THIRD_COMMIT}-maintenance", f"{FOURTH_COMMIT}-maintenance"])
+@pytest.mark.parametrize(
+    "commit", [f"{THIRD_COMMIT}-maintenance", f"{FOURTH_COMMIT}-maintenance", f"{FIFTH_COMMIT}-maintenance"]
+)
 async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
     backup_directory, output_path = release_directory / "backup", release_directory / "output.safetensors"
     jobs = json.loads(run_padsum("job", "list", backup_directory, "--json").stdout)
@@ -276,7 +290,7 @@ async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
     assert sum(len(segment.fingerprints) for segment in seen_ids._segments) > 10_000
 
 
-@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+@after_crash
 async def test_closed_round_keeps_its_list_and_masked_sum(release_directory):
     async with RoundStore(release_directory / "federation/coordinator-0/data/replica") as store:
         entry = store.head_state.closed_entries[-1]
@@ -284,13 +298,13 @@ async def test_closed_round_keeps_its_list_and_masked_sum(release_directory):
         assert await store.verify_blobs(entry)
 
 
-@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+@after_crash
 def test_site_keeps_its_refusal(release_directory):
     refused_id = read_expected(release_directory, "jobs.json")[1]["job_id"]
     assert not read_consent(release_directory / "federation/hospital-0").find_decision(refused_id).is_approved
 
 
-@pytest.mark.parametrize("commit", [f"{FOURTH_COMMIT}-crash"])
+@after_crash
 def test_site_keeps_its_key_device(release_directory):
     [device] = load_hospital_config(release_directory / "devices/hospital-0").keys.devices
     assert str(device.address) == "kme-0.example.org:443"

@@ -1,4 +1,4 @@
-"""A federation of each release is upgraded in mid-job, by the steps of docs/upgrading.md."""
+"""A federation of each release before 0.5.0 is upgraded in mid-job, by the steps of docs/upgrading.md."""
 
 import csv
 import json
@@ -148,7 +148,7 @@ def test_recording_starts_after_another_process_has_taken_its_ports(module_port_
         assert release.init_count >= 2
 
 
-@pytest.fixture(scope="module", params=RELEASED_COMMITS)
+@pytest.fixture(scope="module", params=RELEASED_COMMITS[:4])
 def recording(request, tmp_path_factory, module_port_allocator):
     """A federation that is paused and backed up, with the release's last status, exports and ledgers."""
     directory = tmp_path_factory.mktemp("release")
