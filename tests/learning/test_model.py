@@ -103,7 +103,7 @@ def test_malformed_model_is_refused():
     stored = msgspec.msgpack.decode(data)
     size = len(stored["arrays"]["parameters"])
     for changes, message in [
-        ({"format_version": 7}, "format_version=7"),
+        ({"format_version": 8}, "format_version=8"),
         ({"arrays": {"parameters": b"1234"}}, "array lengths"),
         ({"arrays": stored["arrays"] | {"parameters": b"\xff" * size}}, "non-finite"),
         ({"progress": stored["progress"] | {"budget": -1.0}}, "malformed"),

@@ -1,10 +1,12 @@
 """Applies seeded sums to models of every earlier format and of many settings.
 
-With release 0.4.0 on PYTHONPATH, `python -m tests.released.replays` records the first versions and the last digests.
+`python -m tests.released.replays FORMAT...` records the first versions and the last digests: of formats 1 to 5 with
+release 0.4.0 on PYTHONPATH, and of format 6 with release 0.5.0.
 """
 
 import itertools
 import lzma
+import sys
 from pathlib import Path
 
 import msgspec
@@ -74,6 +76,7 @@ def record_replay(settings, format_version):
 
 
 if __name__ == "__main__":
-    cases = itertools.product(SETTINGS, range(1, 6))
-    replays = {f"{name}-{version}": record_replay(SETTINGS[name], version) for name, version in cases}
+    cases = itertools.product(SETTINGS, map(int, sys.argv[1:]))
+    replays = msgspec.msgpack.decode(lzma.decompress(RECORDING_PATH.read_bytes()))
+    replays |= {f"{name}-{version}": record_replay(SETTINGS[name], version) for name, version in cases}
     RECORDING_PATH.write_bytes(lzma.compress(msgspec.msgpack.encode(replays)))

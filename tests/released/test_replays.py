@@ -1,13 +1,16 @@
-"""Models of formats 1 to 5 replay bit for bit, and are never trained further."""
+"""Models of formats 1 to 6 replay bit for bit. Those before 6 are never trained further."""
 
 import lzma
+from unittest.mock import patch
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from padsum.errors import ConfigError
 from padsum.learning.admission import JobRefusedError
-from padsum.learning.model import ModelError, load_model
+from padsum.learning.job import JobSpec
+from padsum.learning.model import ModelError, create_model, load_model
 from padsum.learning.weights import get_weights
 from padsum.protocol.model import RoundSummary
 from tests.released.replays import RECORDING_PATH, build_total
@@ -33,6 +36,23 @@ def test_earlier_job_is_neither_trained_nor_updated():
         build_contributor().compute(model)
     with pytest.raises(ConfigError, match="--initial-model"):
         model.update_job(model.job)
+
+
+def test_job_has_the_format_of_0_5_0_until_cluster_version_2():
+    released = load_model(REPLAYS["default-6"]["model"])
+    with patch("secrets.token_hex", return_value=released.job_id):
+        first, second = (create_model(released.job, cluster_version=version) for version in (1, 2))
+    assert first.serialize() == released.serialize()
+    changed_job = replace(released.job, rounds=50)
+    assert [
+        load_model(item.update_job(changed_job).serialize()).progress.format_version for item in (first, second)
+    ] == [6, 7]
+
+
+def test_model_is_refused_in_another_format_than_its_signed_one():
+    model = create_model(JobSpec(parameter_count=600))
+    with pytest.raises(ModelError, match="format_version=6; its job has 7"):
+        load_model(model.replace_progress(replace(model.progress, format_version=6)).serialize())
 
 
 def test_export_of_a_format_1_job_claims_no_hospital_level():

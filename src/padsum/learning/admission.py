@@ -70,7 +70,12 @@ class JobVerifier:
             statement = verify_signature(signed_job, self.trust)
             budget = calibrate_budget(statement.job.privacy)
             self._first_progress = JobProgress(
-                statement.job, statement.job_id, budget, statement.revision, signed_job=signed_job
+                statement.job,
+                statement.job_id,
+                budget,
+                statement.revision,
+                signed_job=signed_job,
+                format_version=statement.get_model_format(),
             )
         return self._first_progress
 

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning import encoding, head, rounds, training_step
 from padsum.learning.feature_statistic.estimate import (
@@ -24,7 +25,7 @@ from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobDescription, JobStatement, SignedJob, sign_statement
+from padsum.learning.signed_job import DEFAULT_MODEL_FORMAT, JobDescription, JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.legacy.model import inputs, replay
 from padsum.legacy.model.upgrade import upgrade_progress
@@ -255,6 +256,10 @@ class GlobalModel:
                 f"job_id={self.progress.job_id} and revision={self.progress.revision}; the job has changed meanwhile"
             )
         _check_update(self.progress, job)
+        if (signed_format := statement.get_model_format()) != self.progress.format_version:
+            raise ConfigError(
+                f"the update has model_format={signed_format}; the job has {self.progress.format_version}"
+            )
         if self.is_finished and has_settings(self.progress, job):
             return self.replace_progress(replace(self.progress, revision=revision, signed_job=signed_job))
         progress = replace(
@@ -277,6 +282,7 @@ class GlobalModel:
         job, final = self.job, self.progress.final_evaluation
         if job.privacy.enabled and self.progress.budget < 1e-12:
             raise ModelError(f"the model is malformed: a private job has budget={self.progress.budget}")
+        self._check_format()
         sums = (final.validation, final.test, final.test and final.test.subgroups) if final else ()
         if any(item.label_count != len(job.labels) for item in sums if item):
             raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
@@ -294,6 +300,13 @@ class GlobalModel:
             raise ModelError("the model's parameters differ from those that its evaluation job was signed with")
         if not all(_is_bounded(array, is_squared=name == "second_moment") for name, array in self._arrays.items()):
             raise ModelError("the model has non-finite or out-of-range values")
+
+    def _check_format(self) -> None:
+        progress = self.progress
+        if progress.is_replay_only or progress.signed_job is None:
+            return
+        if (signed_format := _get_statement(progress).get_model_format()) != progress.format_version:
+            raise ModelError(f"the model has format_version={progress.format_version}; its job has {signed_format}")
 
     def _check_aggregate(self, total: IntegerVector, summary: RoundSummary) -> None:
         if total.shape != (self.task.length,) or summary.participant_count < 1:
@@ -313,7 +326,7 @@ class GlobalModel:
     def iterate_parts(self) -> Iterator[bytes | memoryview]:
         """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""
         # The last byte is the header of the empty map `arrays`, whose low bits hold the entry count.
-        header = msgspec.msgpack.encode(_StoredModel(FORMAT_VERSION, self.progress, {}))
+        header = msgspec.msgpack.encode(_StoredModel(self.progress.format_version, self.progress, {}))
         yield header[:-1] + bytes([header[-1] + len(self._arrays)])
         for name, array in self._arrays.items():
             data = array.astype("<f4", copy=False).data.cast("B")
@@ -357,8 +370,9 @@ def create_model(
     signer: OperatorSigner | None = None,
     job_number: int = 1,
     is_warm_start: bool = False,
+    cluster_version: int = CLUSTER_VERSION,
 ) -> GlobalModel:
-    """Return the first version of a new job.
+    """Return the first version of a new job, in the latest format that the committed `cluster_version` allows.
 
     A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
     simulated hospitals accept the job. `is_warm_start` says that a plug-in's `initial_parameters` are trained.
@@ -376,6 +390,8 @@ def create_model(
         is_warm_start |= job.has_builtin_head
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
+    if cluster_version >= 2:
+        statement = replace(statement, model_format=FORMAT_VERSION)
     return _build_first_version(sign_statement(statement, signer), parameters, is_warm_start)
 
 
@@ -419,7 +435,8 @@ def _decode_model(data: bytes | memoryview) -> GlobalModel:
     version = msgspec.msgpack.decode(data, type=_Versioned).format_version
     if version in replay.FORMAT_VERSIONS:
         return ReplayedModel(replay.decode_model(bytes(data)))
-    check_format_version("model", version, FORMAT_VERSION, ModelError)
+    if version != DEFAULT_MODEL_FORMAT:
+        check_format_version("model", version, FORMAT_VERSION, ModelError)
     stored = msgspec.msgpack.decode(data, type=_StoredModel)
     arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
     return GlobalModel(stored.progress, arrays)
@@ -460,7 +477,10 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
 
 def _get_statement(progress: JobProgress) -> JobStatement:
     if progress.signed_job is None:
-        return JobStatement(progress.job_id, progress.revision, progress.job, b"")
+        statement = JobStatement(progress.job_id, progress.revision, progress.job, b"")
+        return (
+            replace(statement, model_format=FORMAT_VERSION) if progress.format_version == FORMAT_VERSION else statement
+        )
     return progress.signed_job.decode_statement()
 
 
@@ -479,7 +499,12 @@ def _build_first_version(signed_job: SignedJob, parameters: FloatArray, is_warm_
     statement = signed_job.decode_statement()
     job = statement.job
     progress = JobProgress(
-        job, statement.job_id, calibrate_budget(job.privacy), signed_job=signed_job, is_warm_start=is_warm_start
+        job,
+        statement.job_id,
+        calibrate_budget(job.privacy),
+        signed_job=signed_job,
+        is_warm_start=is_warm_start,
+        format_version=statement.get_model_format(),
     )
     return GlobalModel(progress, training_step.create_state(progress, parameters) | {"parameters": parameters})
 

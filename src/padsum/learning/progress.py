@@ -20,7 +20,7 @@ from padsum.protocol.weights import estimate_weight
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test", "count"]
 
-FORMAT_VERSION: Final = 6
+FORMAT_VERSION: Final = 7
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
 COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of costs.

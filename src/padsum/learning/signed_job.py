@@ -1,6 +1,6 @@
 """What an operator signs to start or change a job."""
 
-from typing import Annotated
+from typing import Annotated, Final, Literal
 
 import msgspec
 
@@ -11,6 +11,7 @@ from padsum.protocol.costs import JobId
 from padsum.protocol.operators import OperatorSignature, OperatorSigner
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
+DEFAULT_MODEL_FORMAT: Final = 6  # That of release 0.5.0, whose statements name none.
 
 
 class JobStatement(Extensible, frozen=True):
@@ -22,6 +23,11 @@ class JobStatement(Extensible, frozen=True):
     parameter_digest: bytes
     # The job's number in `padsum job list`, which a hospital that has missed earlier jobs cannot count.
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
+    # The arithmetic of all of the job's rounds. It needs cluster version 2.
+    model_format: Literal[7] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_model_format(self) -> int:
+        return self.model_format or DEFAULT_MODEL_FORMAT
 
 
 class SignedJob(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

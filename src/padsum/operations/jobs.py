@@ -74,7 +74,9 @@ async def start_job(
     schedule = JobSchedule(**get_schedule_keys(job))
     while True:
         number = 1 if is_dry_run else await client.reserve_job_number()
-        model = await asyncio.to_thread(create_model, job, parameters, signer, number, initial_model is not None)
+        model = await asyncio.to_thread(
+            create_model, job, parameters, signer, number, initial_model is not None, roster.cluster_version
+        )
         # A new leader does not know its predecessor's reservations.
         with contextlib.suppress(JobNumberTakenError):
             started = await client.start_job(model.serialize(), schedule, is_dry_run)
