@@ -11,7 +11,7 @@ A file is refused if a strict decoder or an exact comparison of sizes contradict
 
 | Question | Options | Choice |
 |---|---|---|
-| Excess pixel data | Refuse any, or allow zero bytes | Zero bytes, since intact files are padded. RLE codes a black border as runs, so it differs from padding without a second decoding. Swapped `Rows` and `Columns` are imported again |
+| Excess pixel data | Refuse any, or allow zero bytes | Zero bytes, since intact files are padded; [since 0.6.0](../bugs/dicom-width-beside-a-black-border.md) only less than a row or column. RLE codes a black border as runs, so it differs from padding without a second decoding. Swapped `Rows` and `Columns` are imported again |
 | Unusual subsampling | Refuse it; trust Pillow; rewrite the header for TurboJPEG; ask Pillow how far it reads | The last. Refusal loses intact files, Pillow ignores damage, and no supported layout has the same sequence of blocks. Other bytes after each restart interval must change no pixel, and other bytes in place of the last 16 must |
 | Stream precision | Require `BitsStored`; check the samples | The samples. Files with a precision above or below `BitsStored` are read correctly, so equality would refuse them |
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from pydicom.dataset import Dataset
 
 from padsum import api
 from padsum.datasets.dataset import DataError, load_dataset
@@ -106,3 +107,111 @@ def test_archive_has_arrays_per_split_and_its_parts_keep_them(tmp_path):
     parts = list(map(load_dataset, directories))
     assert [part.attribute_names for part in parts] == [("sex", "age")] * 2
     assert sorted(age for part in parts for age in part.test.attributes[:, 1]) == list(range(10))
+
+
+def import_archive(directory, arrays, prefix="", **options):
+    """Each example's label tells whether its index is odd."""
+    count = len(next(iter(arrays.values())))
+    features = np.random.default_rng(0).standard_normal((count, 8))
+    examples = {f"{prefix}features": features, f"{prefix}labels": np.arange(count) % 2}
+    np.savez(path := directory / "source.npz", **examples, **arrays)
+    return api.import_data(path, directory / "dataset", backbone="embeddings:x", one_image_per_patient=True, **options)
+
+
+@pytest.mark.parametrize(
+    "column_name",
+    ["Age (months)", "age_months", "AgeInMonths", "AGEMOS", "Patient Age [mo]", "Age (M)", "age in months"],
+)
+def test_age_column_is_found_and_read_in_the_unit_of_its_name(tmp_path, column_name):
+    attributes, report = import_table(tmp_path, column_name, ["6", "18,5", "66", "2 years", "-1", "999", "1"])
+    assert [row[1] for row in attributes] == [0, 1, 5, 2, UNKNOWN, UNKNOWN, 0] and not report.source.notes
+
+
+@pytest.mark.parametrize(
+    ("column_name", "age"),
+    [("Alter (Monate)", 9), ("Age at exam, weeks", 2), ("days_old", 0), ("Age (at exam)", 90), ("Age at visit", 90)],
+)
+def test_named_age_column_has_the_unit_of_its_name(tmp_path, column_name, age):
+    assert import_table(tmp_path, column_name, ["110", "110"], age_column=column_name)[0][0][1] == age
+
+
+@pytest.mark.parametrize("column_name", ["Wiek (mies)", "Age on day of exam", "Age (years/months)"])
+def test_ambiguous_unit_needs_an_option(tmp_path, column_name):
+    with pytest.raises(DataError, match=r"may state a unit .* --age-unit"):
+        import_table(tmp_path, column_name, ["30", "66"], age_column=column_name)
+    attributes, _ = import_table(tmp_path, column_name, ["30", "66"], age_column=column_name, age_unit="months")
+    assert [row[1] for row in attributes] == [2, 5]
+
+
+def test_age_unit_must_not_contradict_the_column(tmp_path):
+    with pytest.raises(DataError, match="--age-unit years contradicts"):
+        import_table(tmp_path, "age_days", ["30", "66"], age_unit="years")
+
+
+def test_unit_of_the_age_may_have_its_own_column_or_array(tmp_path):
+    rows = ["30;Months", "30;Y", "800;d", "30;", "30;mo", "12,345;days"]
+    assert [row[1] for row in import_table(tmp_path, "age;Age Unit", rows)[0]] == [2, 30, 2, 30, 2, UNKNOWN]
+    for arrays in ({"age": [30, 66], "age_unit": ["M", "M"]}, {"age_months": [30, 66]}):
+        assert import_archive(tmp_path, arrays).source.attributes[:, 1].tolist() == [2, 5]
+
+
+def test_placeholder_age_is_never_an_age(tmp_path):
+    dates = {"PatientBirthDate": "19500301", "StudyDate": "20200601"}
+    rows = [
+        *((cell, dates, 70) for cell in ("000Y", "000y", "000", "999", "999Y", "-99", "not recorded")),
+        ("000Y", {}, UNKNOWN),
+        ("0", dates, UNKNOWN),
+        ("000D", {"PatientAge": "057Y"}, UNKNOWN),
+        ("", {"PatientAge": "000D", **dates}, UNKNOWN),
+        ("", {"PatientAge": "999Y", **dates}, 70),
+        ("", {"PatientAge": "000D"}, 0),
+        ("0", {"PatientAge": "011M"}, 0),
+    ]
+    write_dicom_files(tmp_path, *(elements for _, elements, _ in rows))
+    attributes, report = import_table(tmp_path, "PatientAge", [cell for cell, _, _ in rows])
+    assert [row[1] for row in attributes] == [rows[index][2] for index in sorted(range(len(rows)), key=str)]
+    assert report.source.notes == ["2 images have an age of 0 that another source contradicts, so it is unknown."]
+
+
+def test_stated_value_outside_the_groups_is_not_replaced(tmp_path):
+    rows = {
+        "other;30;oblique": [UNKNOWN, 30, UNKNOWN],
+        "Non-binary;411;LLD": [UNKNOWN, UNKNOWN, UNKNOWN],
+        "F/M;30;frontal": [UNKNOWN, 30, UNKNOWN],
+        "unknown;30;not specified": [MALE, 30, LATERAL],
+        "F;30;PA": [FEMALE, 30, PA],
+        "M;30;AP": [MALE, 30, AP],
+    }
+    write_dicom_files(tmp_path, *[{"PatientSex": "M", "PatientAge": "041Y", "ViewPosition": "LL"}] * len(rows))
+    assert import_table(tmp_path, "sex;age;view", list(rows))[0] == list(rows.values())
+
+
+@pytest.mark.parametrize("name", ["view", "View", "views", "view_position", "ViewPosition"])
+@pytest.mark.parametrize("prefix", ["", "train_"])
+def test_assumed_view_leaves_out_the_other_views_of_an_archive(tmp_path, name, prefix):
+    views = ["LL", "PA", "", "lateral", "oblique", "AP"]
+    source = import_archive(tmp_path, {prefix + name: views}, prefix, assume_view="frontal").source
+    assert source.labels[:, 0].tolist() == [1, 0, 1] and source.attributes[:, 2].tolist() == [PA, UNKNOWN, AP]
+    assert "2 images with view 'lateral' are left out." in source.notes
+    with pytest.raises(DataError, match=rf"{prefix}features\[2\]: its view is unknown"):
+        import_archive(tmp_path, {prefix + name: views}, prefix, views="frontal")
+
+
+@pytest.mark.parametrize(
+    "arrays",
+    [{"view": ["PA", "LL"]}, {"train_view": np.array(["PA", "LL"], object)}, {"train_view": np.eye(2)}],
+    ids=["prefix", "pickle", "shape"],
+)
+def test_unreadable_views_of_an_archive_cannot_be_assumed(tmp_path, arrays):
+    with pytest.raises(DataError, match=r"--assume-view .*view"):
+        import_archive(tmp_path, arrays, "train_", assume_view="frontal")
+    assert "not used" in import_archive(tmp_path, arrays, "train_").source.notes[0]
+
+
+def test_view_code_and_indicator_column_state_a_view(tmp_path):
+    (code := Dataset()).CodeMeaning = "left lateral"
+    write_dicom_files(tmp_path, {"ViewCodeSequence": [code]}, {}, {})
+    table = "file,patient_id,mass,lateral\n0.png,a,0,\n1.png,b,0,1\n2.png,c,1,0"
+    (tmp_path / "images" / "labels.csv").write_text(table)
+    source = api.import_data(tmp_path / "images", tmp_path / "dataset", assume_view="frontal").source
+    assert source.labels.tolist() == [[1]] and source.notes == ["2 images with view 'lateral' are left out."]

@@ -37,6 +37,7 @@ def predict(
     trainer: str | None = None,
     modalities: Sequence[str] = (),
     trust_monochrome1: bool = False,
+    trust_dicom_size: bool = False,
     skip_invalid: bool = False,
     worker_count: int = 1,
 ) -> Predictions:
@@ -47,7 +48,7 @@ def predict(
     check_image_model(weights)
     file_paths = find_files(map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths))
     with open_predictor(weights, trainer) as predictor:
-        options = backbone, modalities, trust_monochrome1, worker_count
+        options = backbone, modalities, trust_monochrome1, trust_dicom_size, worker_count
         batches = list(predict_batches(weights, predictor, file_paths, *options))
     problems = {path: problem for batch in batches for path, problem in batch.problems.items()}
     if problems and not skip_invalid:
@@ -84,6 +85,7 @@ def predict_batches(
     backbone_name: str | None,
     modalities: Sequence[str],
     trust_monochrome1: bool,
+    trust_dicom_size: bool,
     worker_count: int | None,
 ) -> Iterator[Predictions]:
     """Load the backbone now, and return the results in the order of `file_paths`."""
@@ -93,17 +95,20 @@ def predict_batches(
     from padsum.datasets.filters import describe_header_problem
     from padsum.datasets.images import read_image_header
     from padsum.datasets.pixels import ImageError
-    from padsum.datasets.policy import normalize_modality
+    from padsum.datasets.source import SourceOptions
 
     job, size = weights.job, weights.job.image_size
     # A model on pixels gets the same bytes that an import keeps. The features of the built-in backbone are not used.
     backbone = BuiltinBackbone() if size else load_model_backbone(job.backbone, job.feature_count, backbone_name)
     name = "builtin" if size else backbone_name or job.backbone
     target = EmbeddingTarget(name, backbone.identity, kept_image_size=size)
-    modalities, header_problems = list(map(normalize_modality, modalities)), {}
+    options = SourceOptions(
+        modalities=tuple(modalities), trust_monochrome1=trust_monochrome1, trust_dicom_size=trust_dicom_size
+    )
+    header_problems = {}
     for path in file_paths:
         try:
-            if problem := describe_header_problem(read_image_header(Path(path)), modalities, trust_monochrome1):
+            if problem := describe_header_problem(read_image_header(Path(path)), options):
                 header_problems[path] = problem
         except ImageError as error:
             header_problems[path] = str(error)

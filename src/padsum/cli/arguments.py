@@ -21,6 +21,9 @@ PrevalenceOption = Annotated[
         help="The share of positives to assume: NUMBER, LABEL=NUMBER or an imported data set. Repeatable.",
     ),
 ]
+TrustDicomSizeOption = Annotated[
+    bool, typer.Option("--trust-dicom-size", help="Take zeros after a DICOM image's Rows and Columns for padding.")
+]
 TrustMonochromeOption = Annotated[
     bool, typer.Option("--trust-monochrome1", help="Invert MONOCHROME1 images despite PresentationLUTShape=IDENTITY.")
 ]

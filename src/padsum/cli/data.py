@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from padsum.cli.arguments import TrustMonochromeOption, WorkersOption
+from padsum.cli.arguments import TrustDicomSizeOption, TrustMonochromeOption, WorkersOption
 from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError, PadsumError
 
@@ -58,7 +58,11 @@ AssumeViewOption = Annotated[
 ]
 ViewColumnOption = Annotated[str | None, typer.Option(help="The column of views, if it has an unusual name.")]
 SexColumnOption = Annotated[str | None, typer.Option(help="The column of sexes, if it has an unusual name.")]
-AgeColumnOption = Annotated[str | None, typer.Option(help="The column of ages in years, if it has an unusual name.")]
+AgeColumnOption = Annotated[str | None, typer.Option(help="The column of ages, if it has an unusual name.")]
+AgeUnitOption = Annotated[
+    Literal["years", "months", "weeks", "days", "hours"] | None,
+    typer.Option(help="The unit of a table's ages. Default: the one in the column's name, otherwise years."),
+]
 ModalityOption = Annotated[
     list[str] | None,
     typer.Option("--modality", help="Use only this one: X-ray, DX, CR... Repeatable. Default: refuse all but X-rays."),
@@ -98,8 +102,10 @@ def import_data(
     view_column: ViewColumnOption = None,
     sex_column: SexColumnOption = None,
     age_column: AgeColumnOption = None,
+    age_unit: AgeUnitOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
+    trust_dicom_size: TrustDicomSizeOption = False,
     metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
@@ -177,8 +183,10 @@ def check_data(
     view_column: ViewColumnOption = None,
     sex_column: SexColumnOption = None,
     age_column: AgeColumnOption = None,
+    age_unit: AgeUnitOption = None,
     modalities: ModalityOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
+    trust_dicom_size: TrustDicomSizeOption = False,
     metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.arguments import PrevalenceOption, TrustMonochromeOption, WorkersOption
+from padsum.cli.arguments import PrevalenceOption, TrustDicomSizeOption, TrustMonochromeOption, WorkersOption
 from padsum.cli.progress import show_progress
 from padsum.errors import PadsumError
 
@@ -30,6 +30,7 @@ def predict_images(
     ] = None,
     prevalence: PrevalenceOption = None,
     trust_monochrome1: TrustMonochromeOption = False,
+    trust_dicom_size: TrustDicomSizeOption = False,
     worker_count: WorkersOption = None,
 ) -> None:
     """Print each image's probability per label as CSV. For an imported data set, print the AUC per label."""
@@ -45,7 +46,8 @@ def predict_images(
         if len(paths) == 1 and is_dataset(paths[0]):
             _print_auc(weights.job, predict, paths[0])
         else:
-            file_paths, options = find_files(paths), (backbone, modalities or [], trust_monochrome1, worker_count)
+            file_paths = find_files(paths)
+            options = backbone, modalities or [], trust_monochrome1, trust_dicom_size, worker_count
             batches = predict_batches(weights, predict, file_paths, *options)
             print(f"note: {describe_probabilities(weights.job.labels, weights.calibration)}", file=sys.stderr)
             _print_probabilities(weights.job, batches, len(file_paths))

@@ -1,19 +1,17 @@
 """An `.npz` archive of images in the MedMNIST layout, or of precomputed embeddings."""
 
-import math
 import zipfile
-import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from itertools import compress
 from pathlib import Path
-from typing import IO, Any, Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.attributes import merge_attributes, read_attribute
-from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
+from padsum.datasets.archive_arrays import open_member, read_array, read_rows
+from padsum.datasets.archive_attributes import filter_views, read_attribute_arrays
+from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_cells import UNASSESSED_PATTERN
 from padsum.datasets.label_layouts import NO_FINDING_NAMES
 from padsum.datasets.names import find_related_names, normalize_name
@@ -29,28 +27,10 @@ from padsum.datasets.source import (
 from padsum.datasets.splits import convert_patient_ids
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
-_MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
 _PREFIXES: Final = {"": UNASSIGNED_SPLIT, **{f"{name}_": index for name, index in SPLIT_INDICES.items()}}
 _KINDS: Final = ("images", "embeddings", "features")
 # MedMNIST files do not store their label names.
 _LABEL_NAMES_BY_FILE_PREFIX: Final = {"pneumonia": ("pneumonia",), "chestmnist": NIH_LABEL_NAMES}
-
-
-@dataclass(frozen=True)
-class _Member:
-    """An open array of the archive, positioned after its header."""
-
-    file: IO[bytes]
-    shape: tuple[int, ...]
-    is_fortran_order: bool
-    dtype: np.dtype[Any]
-
-    def read_array(self, shape: tuple[int, ...]) -> NDArray[Any]:
-        byte_count = math.prod(shape) * self.dtype.itemsize
-        if byte_count > _MAX_LOADED_BYTES:
-            raise ValueError(f"reading it needs {byte_count} bytes; the limit is {_MAX_LOADED_BYTES}")
-        array = np.frombuffer(self.file.read(byte_count), self.dtype)
-        return array.reshape(shape, order="F" if self.is_fortran_order else "C")
 
 
 def open_archive_source(path: Path, options: SourceOptions) -> Source:
@@ -68,7 +48,6 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         ("--view-column", options.view_column),
         ("--sex-column", options.sex_column),
         ("--age-column", options.age_column),
-        ("--view, unlike --assume-view,", set(options.views) - {options.assume_view}),
         ("--modality", options.modalities),
     ):
         if value:
@@ -88,16 +67,16 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     label_arrays = []
     patient_ids: list[str] = []
     for prefix, count in zip(prefixes, counts, strict=True):
-        label_arrays.append(_read_rows(path, f"{prefix}labels", count))
+        label_arrays.append(read_rows(path, f"{prefix}labels", count))
         if (key := f"{prefix}patient_ids") in keys:
-            patient_ids += convert_patient_ids(_read_rows(path, key, count)[:, 0], f"{key} in {path}")
+            patient_ids += convert_patient_ids(read_rows(path, key, count)[:, 0], f"{key} in {path}")
         else:
             patient_ids += [""] * count
     if len({array.shape[1] for array in label_arrays}) > 1 or (kind != "images" and len({s[1] for s in shapes}) > 1):
         raise DataError(f"{path}: the splits differ in their number of labels or in their embedding length")
     stored_names: tuple[str, ...] = ()
     if "label_names" in keys:
-        stored_names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
+        stored_names = tuple(map(normalize_name, read_array(path, "label_names").astype(str).ravel()))
     all_labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
     names, labels = _select_labels(path, all_labels, stored_names, options.label_names)
     if all_labels.shape[1] > label_arrays[0].shape[1]:
@@ -106,7 +85,7 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
 
     def iterate_items() -> Iterator[NDArray[Any]]:
         for prefix in prefixes:
-            with _open_member(path, prefix + kind) as member:
+            with open_member(path, prefix + kind) as member:
                 if member.is_fortran_order:
                     yield from member.read_array(member.shape)
                 else:
@@ -120,67 +99,28 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     embedding_length = None if kind == "images" else shapes[0][1]
     policy = options.create_policy("missing")
     notes: list[str] = []
-    columns = []
-    for name in ATTRIBUTE_NAMES:
-        arrays = [(prefix + name, count, start) for prefix, count, start in zip(prefixes, counts, starts, strict=False)]
-        cells = (cell for array in arrays if array[0] in keys for cell in _read_attribute_cells(path, *array, notes))
-        columns.append((name, read_attribute(name, f"The array {name}", len(labels), cells, notes)))
-    attributes = merge_attributes(len(labels), columns, options.assume_view)
+    read_keys = {"label_names", *(prefix + name for prefix in prefixes for name in (kind, "labels", "patient_ids"))}
+    other_keys, counts_by_prefix = sorted({*keys} - read_keys), dict(zip(prefixes, counts, strict=True))
+    attributes, views = read_attribute_arrays(path, other_keys, counts_by_prefix, options, notes)
+    is_usable, problems = filter_views(views, options, get_item_name, notes)
+    usable_indices = np.flatnonzero(is_usable)
     return Source(
         names,
-        labels,
-        split_indices,
-        patient_ids,
-        iterate_items,
-        get_item_name,
+        labels[is_usable],
+        split_indices[is_usable],
+        list(compress(patient_ids, is_usable)),
+        lambda: compress(iterate_items(), is_usable),
+        lambda index: get_item_name(usable_indices[index]),
         policy,
-        attributes,
+        attributes[is_usable],
         embedding_length,
+        problems=problems,
         notes=notes,
     )
 
 
-def _read_attribute_cells(path: Path, key: str, row_count: int, start: int, notes: list[str]) -> list[tuple[int, str]]:
-    """An import needs no attribute, so an unreadable array is only a note."""
-    try:
-        values = _read_rows(path, key, row_count)[:, 0].tolist()
-    except DataError as error:
-        notes.append(f"The array {key} is not used: {error}.")
-        return []
-    return list(enumerate((item.decode("latin-1") if isinstance(item, bytes) else str(item) for item in values), start))
-
-
-@contextmanager
-def _open_member(path: Path, key: str) -> Iterator[_Member]:
-    try:
-        with zipfile.ZipFile(path) as archive, archive.open(f"{key}.npy") as file:
-            if np.lib.format.read_magic(file) == (1, 0):
-                member = _Member(file, *np.lib.format.read_array_header_1_0(file))
-            else:
-                member = _Member(file, *np.lib.format.read_array_header_2_0(file))
-            if member.dtype.hasobject:
-                raise ValueError("it holds pickled objects; save it as an array of numbers or strings")
-            yield member
-    except KeyError:
-        raise DataError(f"{path} has no array {key}") from None
-    except (ValueError, EOFError, zipfile.BadZipFile, zlib.error) as error:
-        raise DataError(f"cannot read {key} in {path}: {error}") from error
-
-
-def _read_array(path: Path, key: str) -> NDArray[Any]:
-    with _open_member(path, key) as member:
-        return member.read_array(member.shape)
-
-
-def _read_rows(path: Path, key: str, row_count: int) -> NDArray[Any]:
-    array = _read_array(path, key)
-    if array.ndim not in (1, 2) or len(array) != row_count or 0 in array.shape[1:]:
-        raise DataError(f"{key} in {path} has shape {array.shape}; expected ({row_count},) or ({row_count}, columns)")
-    return array[:, None] if array.ndim == 1 else array
-
-
 def _read_item_shape(path: Path, key: str, is_image: bool) -> tuple[int, ...]:
-    with _open_member(path, key) as member:
+    with open_member(path, key) as member:
         shape, dtype = member.shape, member.dtype
     if is_image:
         expected = f"(count, height, width) or (count, height, width, 1 or 3), up to {MAX_PIXEL_COUNT} pixels each"

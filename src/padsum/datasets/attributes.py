@@ -1,7 +1,5 @@
 """The sex, age and view of each image, by which a job may group its results. They decide nothing else."""
 
-import re
-import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
@@ -10,55 +8,42 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.ages import contradicts_zero_age, parse_age
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_AGE, SEX_NAMES, SPECIFIC_VIEW_NAMES, UNKNOWN_ATTRIBUTE
 from padsum.datasets.filters import normalize_view
-from padsum.datasets.names import normalize_name
+from padsum.datasets.names import get_name_key
 from padsum.datasets.policy import UNKNOWN_NAMES
 
-_CONTRADICTED: Final = -2
-_MAX_PLAUSIBLE_AGE: Final = 120
+# Unlike UNKNOWN_ATTRIBUTE, these are statements, which no later source replaces. All are stored as unknown.
+_CONTRADICTED, _OTHER, _UNREADABLE, _FRONTAL = -2, -3, -4, -5
+_FRONTAL_CODES: Final = (SPECIFIC_VIEW_NAMES.index("pa"), SPECIFIC_VIEW_NAMES.index("ap"))
 # Beyond this share of unreadable values, a column has another coding or unit, in which the rest may be misread.
 _MAX_UNREADABLE_SHARE: Final = 0.2
 _MAX_QUOTED_COUNT: Final = 3
 _SEX_CODES: Final = {
     **dict.fromkeys(("f", "female", "w", "woman"), SEX_NAMES.index("female")),
     **dict.fromkeys(("m", "male", "man"), SEX_NAMES.index("male")),
-    **dict.fromkeys((*UNKNOWN_NAMES, "o", "other", "u", "x", "d", "diverse"), UNKNOWN_ATTRIBUTE),
+    **dict.fromkeys((*map(get_name_key, UNKNOWN_NAMES), "u"), UNKNOWN_ATTRIBUTE),
+    **dict.fromkeys(("o", "other", "x", "d", "divers", "diverse", "intersex", "nonbinary", "nb"), _OTHER),
+    **dict.fromkeys(("indeterminate", "undifferentiated", "ambiguous", "transgender"), _OTHER),
 }
-_UNITS_PER_YEAR: Final = {"": 1, "y": 1, "m": 12, "w": 365.25 / 7, "d": 365.25}
-_AGE_PATTERN: Final = re.compile(
-    r"(\d{1,5}(?:[.,]\d*)?(?:e[-+]?\d\d?)?) *(|y|yo|yrs?|years?(?: old)?|m|mos?|months?|w|wks?|weeks?|d|days?)",
-    re.ASCII,
-)
-_HIGHEST_AGE_PATTERN: Final = re.compile(r"> *89|(>=?|≥) *90|90 *\+")  # As de-identified exports write it.
+_VIEW_CODES: Final = {"": UNKNOWN_ATTRIBUTE, "frontal": _FRONTAL} | {
+    name: index for index, name in enumerate(SPECIFIC_VIEW_NAMES)
+}
+_EXPECTED_VALUES: Final = {"sex": "F or M", "age": "age in years", "view": "name of a view"}
 
 
 @lru_cache(maxsize=256)
 def _parse_sex(text: str) -> int | None:
     """Numbers are unreadable: exports differ in which sex is 1."""
-    return _SEX_CODES.get(normalize_name(text))
+    return _SEX_CODES.get(get_name_key(text))
 
 
-@lru_cache(maxsize=2**16)
-def _parse_age(text: str) -> int | None:
-    """Return whole years. DICOM's Age String, such as 057Y or 006M, is one of the forms."""
-    text = unicodedata.normalize("NFKC", text).strip().casefold()
-    if normalize_name(text) in UNKNOWN_NAMES or re.fullmatch(r"-1([.,]0*)?", text):
-        return UNKNOWN_ATTRIBUTE
-    if _HIGHEST_AGE_PATTERN.fullmatch(text):
-        return MAX_AGE
-    if (match := _AGE_PATTERN.fullmatch(text)) is None:
-        return None
-    years = float(match[1].replace(",", ".")) / _UNITS_PER_YEAR[match[2][:1]]
-    return min(int(years), MAX_AGE) if years <= _MAX_PLAUSIBLE_AGE else None
+def _parse_view(text: str) -> int | None:
+    return None if get_name_key(text).isdigit() else _VIEW_CODES.get(normalize_view(text), _OTHER)
 
 
-def _parse_view(text: str) -> int:
-    view = normalize_view(text)
-    return SPECIFIC_VIEW_NAMES.index(view) if view in SPECIFIC_VIEW_NAMES else UNKNOWN_ATTRIBUTE
-
-
-_PARSERS: Final[dict[str, Callable[[str], int | None]]] = {"sex": _parse_sex, "age": _parse_age, "view": _parse_view}
+_PARSERS: Final[dict[str, Callable[[str], int | None]]] = {"sex": _parse_sex, "age": parse_age, "view": _parse_view}
 
 
 def read_attribute(
@@ -70,14 +55,15 @@ def read_attribute(
     for index, text in cells:
         if (code := parse_text(text)) is None:
             unreadable_counts[text] += 1
+            codes[index] = _combine_codes(codes[index], _UNREADABLE)
         elif code != UNKNOWN_ATTRIBUTE:
             known_count += 1
-            codes[index] = code if codes[index] in (code, UNKNOWN_ATTRIBUTE) else _CONTRADICTED
+            codes[index] = _combine_codes(codes[index], code)
     if unreadable_count := unreadable_counts.total():
         is_discarded = unreadable_count > _MAX_UNREADABLE_SHARE * (known_count + unreadable_count)
         examples = ", ".join(repr(text[:20]) for text, _ in unreadable_counts.most_common(_MAX_QUOTED_COUNT))
         notes.append(
-            f"{source_name} has {unreadable_count} values that are no {'F or M' if name == 'sex' else 'age in years'}, "
+            f"{source_name} has {unreadable_count} values that are no {_EXPECTED_VALUES[name]}, "
             f"such as {examples}, so {'none of its values is used' if is_discarded else f'their {name} is unknown'}."
         )
         codes = [UNKNOWN_ATTRIBUTE] * image_count if is_discarded else codes
@@ -86,14 +72,30 @@ def read_attribute(
     return np.array(codes, np.int8)
 
 
+def _combine_codes(first: int, second: int) -> int:
+    """Return what two rows of one column state about an image."""
+    for general, specific in ((first, second), (second, first)):
+        if general in (specific, UNKNOWN_ATTRIBUTE) or (general == _FRONTAL and specific in _FRONTAL_CODES):
+            return specific
+    return first if second == _UNREADABLE else second if first == _UNREADABLE else _CONTRADICTED
+
+
 def merge_attributes(
-    image_count: int, columns: Sequence[tuple[str, NDArray[np.int8]]], assumed_view: str | None
+    image_count: int, columns: Sequence[tuple[str, NDArray[np.int8]]], assumed_view: str | None, notes: list[str]
 ) -> NDArray[np.int8]:
-    """Return `Examples.attributes` from results of `read_attribute` and their names. The first with a value decides."""
+    """Return `Examples.attributes` from results of `read_attribute` and their names. The first statement decides."""
     attributes = np.full((len(ATTRIBUTE_NAMES), image_count), UNKNOWN_ATTRIBUTE, np.int8)
-    for name, codes in (*columns, ("view", np.array(_parse_view(assumed_view or ""), np.int8))):
+    contradicting_ages = list(filter(contradicts_zero_age, range(MAX_AGE + 1)))
+    placeholder_count = 0
+    for name, codes in (*columns, ("view", np.array(_VIEW_CODES[assumed_view or ""], np.int8))):
         row = attributes[ATTRIBUTE_NAMES.index(name)]
-        np.copyto(row, codes, where=row == UNKNOWN_ATTRIBUTE)
+        if name == "age":
+            is_placeholder = (row == 0) & np.isin(codes, contradicting_ages)
+            row[is_placeholder] = _CONTRADICTED
+            placeholder_count += int(is_placeholder.sum())
+        np.copyto(row, codes, where=(row == UNKNOWN_ATTRIBUTE) | ((row == _FRONTAL) & np.isin(codes, _FRONTAL_CODES)))
+    if placeholder_count:
+        notes.append(f"{placeholder_count} images have an age of 0 that another source contradicts, so it is unknown.")
     return np.maximum(attributes.T, UNKNOWN_ATTRIBUTE, order="C")
 
 

@@ -7,7 +7,11 @@ from typing import Final
 
 import pydicom
 
+from padsum.datasets.ages import contradicts_zero_age, parse_age
+from padsum.datasets.dataset import UNKNOWN_ATTRIBUTE
 from padsum.datasets.dicom_elements import get_code
+from padsum.datasets.dicom_size import describe_size_conflict
+from padsum.datasets.filters import normalize_view
 from padsum.datasets.pixels import ImageHeader
 from padsum.datasets.policy import normalize_modality
 
@@ -28,35 +32,48 @@ _CAPTURE_PATTERN: Final = re.compile(
     r"SCREEN[ _-]?(SAVE|SHOT|CAPTURE)|(EXAM|PATIENT)[ _-]PROTOCOL"
     r"|DOSE[ _-]?(REPORT|SCREEN(?!ING)|INFO|RECORD|SUMMARY|SHEET)"
 )
+_MAX_LOADED_VALUE_BYTES: Final = 1024  # Of longer values, such as the pixels, only the length is read.
 
 
 def read_dicom_header(path: Path) -> ImageHeader:
-    dicom = pydicom.dcmread(path, stop_before_pixels=True)
+    dicom = pydicom.dcmread(path, defer_size=_MAX_LOADED_VALUE_BYTES)
     class_name = getattr(dicom.get("SOPClassUID"), "name", "")
     class_modality = next((modality for name, modality in _MODALITIES_BY_CLASS_NAME.items() if name in class_name), "")
     presentation = get_code(dicom, "PhotometricInterpretation"), get_code(dicom, "PresentationLUTShape")
     return ImageHeader(
         modality=normalize_modality(get_code(dicom, "Modality")) or class_modality,
-        view=get_code(dicom, "ViewPosition"),
+        view=_read_view(dicom),
         other_content=_describe_other_content(dicom, class_name),
         has_polarity_conflict=presentation == ("MONOCHROME1", "IDENTITY"),
         study_uid=get_code(dicom, "StudyInstanceUID"),
         accession_number=get_code(dicom, "AccessionNumber"),
         sex=get_code(dicom, "PatientSex"),
         age=_read_age(dicom),
+        size_conflict=describe_size_conflict(dicom),
     )
 
 
+def _read_view(dicom: pydicom.Dataset) -> str:
+    """Digital radiographs may state their view only as a code (PS3.3 C.8.11.5)."""
+    if normalize_view(view := get_code(dicom, "ViewPosition")) or not (items := dicom.get("ViewCodeSequence")):
+        return view
+    return get_code(items[0], "CodeMeaning")
+
+
 def _read_age(dicom: pydicom.Dataset) -> str:
-    """Anonymizers write 000Y and 19000101 in place of the real values."""
-    if (age := get_code(dicom, "PatientAge")) not in ("", "000Y"):
-        return age
+    """Anonymizers write 000Y, 000D and 19000101 in place of the real values."""
+    if (stated_age := parse_age(text := get_code(dicom, "PatientAge"))) not in (UNKNOWN_ATTRIBUTE, 0):
+        return text
     try:
         born, imaged = (date.fromisoformat(get_code(dicom, name)) for name in ("PatientBirthDate", "StudyDate"))
     except ValueError:
-        return ""
+        return text
+    if not date(1901, 1, 1) < born <= imaged:
+        return text
     years = imaged.year - born.year - ((imaged.month, imaged.day) < (born.month, born.day))
-    return str(years) if date(1901, 1, 1) < born <= imaged else ""
+    if stated_age == UNKNOWN_ATTRIBUTE:
+        return str(years)
+    return "" if contradicts_zero_age(years) else text
 
 
 def _describe_other_content(dicom: pydicom.Dataset, class_name: str) -> str:

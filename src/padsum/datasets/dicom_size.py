@@ -1,17 +1,44 @@
 """The size check for uncompressed and RLE pixel data, whose excess pydicom takes for padding."""
 
+import math
 import struct
 from typing import Final
 
 import pydicom
+from pydicom.dataelem import RawDataElement
 from pydicom.encaps import generate_frames
 from pydicom.pixels.utils import get_expected_length
 from pydicom.uid import RLELossless
 
+from padsum.datasets.dicom_elements import get_code, get_number
 from padsum.datasets.pixels import ImageError
 
 _RLE_HEADER: Final = struct.Struct("<3I")  # The segment count and the first two offsets.
 _RLE_NO_OPERATION: Final = 128
+_UNDEFINED_LENGTH: Final = 0xFFFF_FFFF  # That of compressed pixel data.
+
+
+def describe_size_conflict(dicom: pydicom.Dataset) -> str:
+    """Return a message if uncompressed pixel data has room for a further row or column. This reads no pixel.
+
+    Beside a black border, the excess that a damaged Columns leaves is zeros, so only the user can tell it from padding.
+    """
+    element = dicom.get_item("PixelData", keep_deferred=True)
+    if not isinstance(element, RawDataElement) or element.length == _UNDEFINED_LENGTH:
+        return ""
+    rows, columns, bit_count, sample_count, frame_count = (
+        int(get_number(dicom, keyword) or 0)
+        for keyword in ("Rows", "Columns", "BitsAllocated", "SamplesPerPixel", "NumberOfFrames")
+    )
+    if not (rows and columns and bit_count) or frame_count > 1:
+        return ""  # The decoder names these faults.
+    if get_code(dicom, "PhotometricInterpretation") == "YBR_FULL_422":
+        sample_count = 2  # Two pixels share their color samples.
+    pixel_bytes = bit_count * max(sample_count, 1) / 8
+    excess = element.length - math.ceil(rows * columns * pixel_bytes)
+    if excess < max(min(rows, columns) * pixel_bytes, 2):
+        return ""
+    return f"the DICOM file has {excess} bytes more pixel data than Rows={rows} and Columns={columns} allow"
 
 
 def check_pixel_data_size(dicom: pydicom.Dataset) -> None:

@@ -11,23 +11,21 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.attribute_columns import find_attribute_columns
 from padsum.datasets.attributes import merge_attributes, read_attribute
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, SPLIT_NAMES, DataError
-from padsum.datasets.filters import describe_exclusion, describe_filter_problem, describe_header_problem, normalize_view
+from padsum.datasets.filters import (
+    choose_view,
+    describe_exclusion,
+    describe_filter_problem,
+    describe_header_problem,
+    normalize_view,
+)
 from padsum.datasets.image_index import AMBIGUOUS, DirectoryCheck, ImageIndex, StudyIndex, are_directories_compatible
 from padsum.datasets.images import find_images, is_dicom_file, read_image_header
 from padsum.datasets.label_layouts import Labels, is_chexpert_layout
 from padsum.datasets.label_table import ACCESSION_COLUMNS, STUDY_UID_COLUMNS, LabelTable, open_label_table
-from padsum.datasets.labels import (
-    AGE_COLUMNS,
-    MODALITY_COLUMNS,
-    PATIENT_COLUMNS,
-    READER_COLUMNS,
-    SEX_COLUMNS,
-    SPLIT_COLUMNS,
-    VIEW_COLUMNS,
-    read_labels,
-)
+from padsum.datasets.labels import MODALITY_COLUMNS, PATIENT_COLUMNS, READER_COLUMNS, SPLIT_COLUMNS, read_labels
 from padsum.datasets.pixels import ImageError, ImageHeader
 from padsum.datasets.policy import normalize_modality
 from padsum.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
@@ -140,7 +138,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
             exclusion_counts[f"images with {exclusion}"] += 1
         elif header.other_content:
             exclusion_counts[f"files with {header.other_content}"] += 1
-            other_files.append((row_indices, f"{path}: {describe_header_problem(header, (), False)}"))
+            other_files.append((row_indices, f"{path}: {describe_header_problem(header, SourceOptions())}"))
         elif not row_indices:
             problems.append(f"{path}: {problem or f'no row in {table.path.name}'}")
         elif problem := problem or describe_filter_problem(header, options):
@@ -169,7 +167,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         iterate_items=lambda: (directory / path for path in usable_paths),
         get_item_name=usable_paths.__getitem__,
         label_policy=labels.policy,
-        attributes=merge_attributes(len(paths), columns, options.assume_view)[is_usable],
+        attributes=merge_attributes(len(paths), columns, options.assume_view, labels.notes)[is_usable],
         has_dicom_file=lambda: any(is_dicom_file(directory / path) for path in usable_paths),
         problems=problems,
         notes=labels.notes,
@@ -196,16 +194,10 @@ def _iterate_rows(
 
     patient_indices = find_columns(options.patient_column, PATIENT_COLUMNS)
     reader_indices = find_columns(options.reader_column, READER_COLUMNS)
-    view_indices = find_columns(options.view_column, VIEW_COLUMNS) if options.views else []
     split_indices, modality_indices = find_columns(None, SPLIT_COLUMNS), find_columns(None, MODALITY_COLUMNS)
-    attribute_indices = {
-        (name, f"Column {table.header[index]!r} of {table.path.name}"): index
-        for name, option, default_names in (
-            ("sex", options.sex_column, SEX_COLUMNS),
-            ("age", options.age_column, AGE_COLUMNS),
-            ("view", options.view_column, VIEW_COLUMNS),
-        )
-        for index in find_columns(option, default_names)
+    attribute_columns = {
+        (column.attribute, f"Column {column.name!r} of {table.path.name}"): column
+        for column in find_attribute_columns(table.header, options)
     }
     patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
     if table.has_row_per_study:
@@ -258,14 +250,15 @@ def _iterate_rows(
         split = get_cell(cells, split_indices).casefold()
         if split and split not in SPLIT_INDICES:
             raise table.create_error(line_number, f"split={split!r} must be train, validation, test or empty")
+        attribute_cells = [(key, column.get_text(cells)) for key, column in attribute_columns.items()]
+        views = (text for (attribute, _), text in attribute_cells if attribute == "view" and options.views)
         attributes = _Attributes(
             "" if is_unknown_patient(patient_id) else normalize_id(patient_id),
             split and SPLIT_NAMES[SPLIT_INDICES[split]],
-            next(filter(None, (normalize_view(cells[index]) for index in view_indices)), ""),
+            choose_view(views),
             normalize_modality(get_cell(cells, modality_indices)),
         )
         reader = get_cell(cells, reader_indices).casefold()
-        attribute_cells = [(key, cells[index]) for key, index in attribute_indices.items()]
         yield _Row(line_number, name, image_indices, attributes, reader, problem, studies, attribute_cells)
 
 

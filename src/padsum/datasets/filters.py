@@ -1,6 +1,6 @@
 """Selection of images by view and by modality."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Final
 
@@ -28,11 +28,20 @@ def normalize_view(text: str) -> str:
     return _VIEWS_BY_NAME.get(name, name)
 
 
+def choose_view(texts: Iterable[str]) -> str:
+    """Return the first view that `texts` state, normalized, or ""."""
+    return next(filter(None, map(normalize_view, texts)), "")
+
+
 def describe_exclusion(view: str, modality: str, options: SourceOptions) -> str | None:
     """Return the known view or modality because of which the filters leave an image out."""
     if _match_modality(modality, options.modalities) is False:
         return f"modality {modality!r}"
     return f"view {view!r}" if _match_view(view, options.views) is False else None
+
+
+def is_view_undecided(view: str, options: SourceOptions) -> bool:
+    return _match_view(view, options.views) is None
 
 
 def describe_filter_problem(header: ImageHeader, options: SourceOptions) -> str | None:
@@ -41,27 +50,29 @@ def describe_filter_problem(header: ImageHeader, options: SourceOptions) -> str 
         if header.modality:
             return f"its modality is X-ray, which may or may not be {options.modalities[0]}; pass --modality X-ray"
         return "--modality needs its modality, from a column named modality or the DICOM file"
-    if _match_view(header.view, options.views) is None:
+    if is_view_undecided(header.view, options):
         return (
             f"its view is {header.view or 'unknown'}; --view needs it from a column (--view-column) or DICOM's "
             f"ViewPosition{'' if header.view else ', or declared with --assume-view'}"
         )
-    return describe_header_problem(header, options.modalities, options.trust_monochrome1)
+    return describe_header_problem(header, options)
 
 
-def describe_header_problem(header: ImageHeader, modalities: Sequence[str], trust_monochrome1: bool) -> str | None:
-    """Return why neither an import nor a prediction can use a file. `modalities` are accepted besides radiographs."""
+def describe_header_problem(header: ImageHeader, options: SourceOptions) -> str | None:
+    """Return why neither an import nor a prediction can use a file. Radiographs need no `options.modalities`."""
     if header.other_content:
         return f"the file has {header.other_content}; expected an image for presentation"
-    if header.modality not in _RADIOGRAPH_MODALITIES and header.modality not in modalities:
+    if header.modality not in _RADIOGRAPH_MODALITIES and header.modality not in options.modalities:
         return (
             f"Modality={header.modality!r} is not a radiograph (CR, DX or RG); --modality selects the modalities to use"
         )
-    if header.has_polarity_conflict and not trust_monochrome1:
+    if header.has_polarity_conflict and not options.trust_monochrome1:
         return (
             "PhotometricInterpretation=MONOCHROME1 contradicts PresentationLUTShape=IDENTITY; "
             "pass --trust-monochrome1 if bones have low values in such files"
         )
+    if header.size_conflict and not options.trust_dicom_size:
+        return f"{header.size_conflict}; pass --trust-dicom-size if its header is intact, and the excess is padding"
     return None
 
 

@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from padsum.datasets.attribute_columns import AGE_COLUMNS, AGE_UNIT_COLUMNS, SEX_COLUMNS, VIEW_COLUMNS
 from padsum.datasets.dataset import DataError
 from padsum.datasets.label_cells import (
     BLANK,
@@ -43,9 +44,6 @@ READER_COLUMNS: Final = (
     "annotator",
     "annotator_id",
 )
-VIEW_COLUMNS: Final = ("ap_pa", "view", "view_position", "projection", "frontal_lateral")
-SEX_COLUMNS: Final = ("sex", "patient_sex", "patient_sex_dicom", "gender", "patient_gender")
-AGE_COLUMNS: Final = ("age", "patient_age", "age_years", "age_in_years")
 MODALITY_COLUMNS: Final = ("modality", "modality_dicom")
 _FINDING_COLUMNS: Final = (
     *("finding_labels", "findings", "finding", "labels", "label", "class", "class_name"),
@@ -58,7 +56,7 @@ _VALUE_COLUMNS: Final = (
 )
 _METADATA_COLUMNS: Final = (
     *(*FILE_COLUMNS, *STUDY_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *READER_COLUMNS, *VIEW_COLUMNS),
-    *(*MODALITY_COLUMNS, *SEX_COLUMNS, *AGE_COLUMNS, "male", "female"),
+    *(*MODALITY_COLUMNS, *SEX_COLUMNS, *AGE_COLUMNS, *AGE_UNIT_COLUMNS, "male", "female"),
     *("pediatric", "portable", "frontal", "lateral", "id", "index", "unnamed_0", "class_id", "image_dir", "fold"),
     *("follow_up", "date", "study_date", "site", "site_id", "comment", "comments", "notes"),
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),

@@ -33,6 +33,7 @@ class ImageHeader(NamedTuple):
     accession_number: str = ""
     sex: str = ""
     age: str = ""
+    size_conflict: str = ""  # Why the length of the pixel data suggests a damaged Rows or Columns.
 
 
 def check_pixel_count(width: int, height: int) -> None:

@@ -14,7 +14,10 @@ VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
 
 VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
 X_RAY: Final = "XR"  # Any kind of radiograph.
-UNKNOWN_NAMES: Final = ("", "na", "n_a", "nan", "none", "null", "unk", "unknown")
+UNKNOWN_NAMES: Final = (
+    *("", "na", "n_a", "nan", "none", "null", "unk", "unknown", "missing", "unspecified"),
+    *("not_specified", "not_stated", "not_recorded", "not_available", "not_known"),
+)
 
 # Format 1 stores labels after the policy was applied, so no policy can be inferred from them
 # (journal/decisions/label-policy.md).

@@ -10,6 +10,7 @@ from typing import Any, Final, TypeAlias, get_args
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.ages import UNITS_PER_YEAR
 from padsum.datasets.dataset import MISSING_LABEL
 from padsum.datasets.names import normalize_name
 from padsum.datasets.policy import VIEW_NAMES, X_RAY, LabelMeaning, LabelPolicy, VoteRule, normalize_modality
@@ -42,9 +43,10 @@ NIH_LABEL_NAMES: Final = (
 )
 _OPTION_VALUES: Final[dict[str, tuple[object, ...]]] = {
     **dict.fromkeys(("uncertain", "blank", "absent"), (*LABEL_VALUES, None)),
-    **dict.fromkeys(("one_image_per_patient", "trust_monochrome1"), (False, True)),
+    **dict.fromkeys(("one_image_per_patient", "trust_monochrome1", "trust_dicom_size"), (False, True)),
     "vote": get_args(VoteRule),
     "assume_view": (*VIEW_NAMES, None),
+    "age_unit": (*UNITS_PER_YEAR, None),
 }
 
 
@@ -75,6 +77,8 @@ class SourceOptions:
     assume_view: str | None = None
     sex_column: str | None = None
     age_column: str | None = None
+    age_unit: str | None = None
+    trust_dicom_size: bool = False
 
     def __post_init__(self) -> None:
         for name, values in _OPTION_VALUES.items():
