@@ -14,6 +14,7 @@ from pydicom import uid
 from padsum.datasets.dataset import DataError
 from padsum.datasets.importer import check_source, import_dataset
 from padsum.datasets.source import SourceOptions
+from padsum.datasets.splits import hash_patient_id
 from padsum.storage import decode_with_checksum, encode_with_checksum
 from tests.support.images import draw_image, encode_dicom, write_images
 
@@ -138,13 +139,16 @@ def test_view_of_an_archive_can_only_be_declared(tmp_path):
     assert dataset.selection.views == ("pa",)
 
 
-def test_cache_row_that_also_holds_header_values_is_reused(tmp_path):
+def test_cache_of_format_4_is_reused_and_loses_its_hashes_of_ids(tmp_path):
     write_dicom(tmp_path / "a", PatientID="7")
     (tmp_path / "labels.csv").write_text("file,mass\na,1\n")
     import_dataset(tmp_path, tmp_path / "dataset")
     with closing(sqlite3.connect(tmp_path / "dataset/cache.sqlite")) as connection, connection:
         (content,) = connection.execute("SELECT content FROM embeddings").fetchone()
         row = decode_with_checksum(content, dict, msgspec.msgpack)
-        row["attributes"] += ["DX", "PA", False]
+        row["attributes"] = [hash_patient_id("7"), "DX", "PA", False]
         connection.execute("UPDATE embeddings SET content = ?", [encode_with_checksum(row, msgspec.msgpack)])
-    assert import_dataset(tmp_path, tmp_path / "dataset").source.embedded_count == 0
+        connection.execute("PRAGMA user_version = 4")
+    report = import_dataset(tmp_path, tmp_path / "dataset").source
+    assert (report.embedded_count, report.patient_ids) == (0, ["7"])
+    assert not any(hash_patient_id("7") in path.read_bytes() for path in tmp_path.glob("dataset/cache.sqlite*"))

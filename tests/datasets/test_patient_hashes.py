@@ -2,11 +2,18 @@
 
 import base64
 import json
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from PIL import Image
 
+from padsum import api
 from padsum.datasets.dataset import DataError, load_dataset
+from padsum.datasets.importer import check_source
 from padsum.datasets.partition import partition_dataset
+from padsum.datasets.patient_hashes import PatientSecret
+from padsum.datasets.source import SourceOptions
 from padsum.datasets.splits import hash_patient_id
 from padsum.errors import ConfigError
 from padsum.operations.patient_secret import SECRET_FILE_NAME
@@ -51,6 +58,60 @@ def test_new_pseudonyms_for_the_same_images_are_refused(tmp_path, bundle):
     assert load_dataset(directory).revision == earlier.revision
     assert not import_patients(directory, range(20, 100), bundle).source.notes
     assert len(list(directory.glob("*patient_hashes*"))) == 3
+
+
+def test_ids_that_differ_in_leading_zeros_are_one_patient(tmp_path):
+    patient_ids = ["0000001A", "1a", "000123-45", "123-45", "00A7", "a7", "P01", "P1", "0na"]
+    np.savez(tmp_path / "export.npz", embeddings=np.eye(9), labels=np.arange(9) % 2, patient_ids=patient_ids)
+    options = SourceOptions(validation_fraction=0, test_fraction=0)
+    assert check_source(tmp_path / "export.npz", options).patient_indices.tolist() == [0, 0, 1, 1, 2, 2, 3, 4, 5]
+
+
+def test_hashes_are_those_that_release_0_5_0_has_stored():
+    patients = PatientSecret(bytes(32)).hash_patients(["0000001a", "1a", "7"], None)
+    padded_hash, plain_hash, numeric_hash = 0xDB85225D340E3FF3, 0xD34E2915BF891315, 0xD8B5AE69306EB4A5
+    assert patients.hashes[:, 0].tolist() == [padded_hash, plain_hash, numeric_hash]
+    assert plain_hash in patients.hashes[0].tolist() and padded_hash in patients.hashes[1].tolist()
+
+
+def test_patient_keeps_their_hash_when_the_same_images_lose_their_leading_zeros(tmp_path, bundle):
+    earlier = collect_hashes(import_patients(tmp_path / "dataset", range(30), bundle, "{:07d}A").dataset)
+    assert collect_hashes(import_patients(tmp_path / "dataset", range(30), bundle, "{}a").dataset) == earlier
+
+
+@pytest.mark.parametrize(("id_format", "has_fractions"), [("{:07d}A", True), ("{}A", True), ("00{}A", False)])
+def test_splits_identify_patients_unless_leading_zeros_may_change(tmp_path, id_format, has_fractions):
+    dataset = import_patients(tmp_path / "dataset", range(1, 60), None, id_format).dataset
+    assert (dataset.split_fractions is not None) == has_fractions
+
+
+@pytest.mark.parametrize("has_cache", [True, False])
+def test_new_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch, has_cache):
+    def import_images(numbers, prefix):
+        rows = "".join(f"{number}.png,{prefix}{number},{number % 2}\n" for number in numbers)
+        (tmp_path / "labels.csv").write_text("file,patient_id,mass\n" + rows)
+        return api.import_data(tmp_path, tmp_path / "dataset", stable_patient_ids=bundle, skip_invalid=True).dataset
+
+    def replace_backbone(identity):
+        backbone = SimpleNamespace(identity=identity, image_size=8, feature_count=64)
+        monkeypatch.setattr("padsum.datasets.importer.load_backbone", lambda *_: backbone)
+        monkeypatch.setattr(
+            "padsum.datasets.embedding.embed_images", lambda _, batch: batch.reshape(len(batch), -1) + len(identity)
+        )
+
+    for number in range(12):
+        Image.fromarray(np.random.default_rng(number).integers(0, 256, (96, 96), np.uint8)).save(
+            tmp_path / f"{number}.png"
+        )
+    hashes = collect_hashes(import_images(range(6), "first-"))
+    replace_backbone("second")
+    if not has_cache:
+        (tmp_path / "dataset/cache.sqlite").unlink()
+    with pytest.raises(DataError, match="not stable: 6 of the 6 images" if has_cache else "may not be stable"):
+        import_images(range(6), "second-")
+    assert collect_hashes(import_images(range(6), "first-")) == hashes
+    replace_backbone("third")
+    assert not collect_hashes(import_images(range(6, 12), "first-")) & hashes
 
 
 def test_import_says_when_it_loses_the_earlier_hashes(tmp_path, bundle):

@@ -1,5 +1,6 @@
 """The lifetime budget per patient at one site, with real imports and all copies of its ledger."""
 
+import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -22,8 +23,8 @@ from padsum.learning.contributor import Contributor
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.privacy import budget as budget_module
-from padsum.learning.privacy.accounts import JobAccount
-from padsum.learning.privacy.selections import DIRECTORY_NAME
+from padsum.learning.privacy.accounts import JobAccount, PatientSelection
+from padsum.learning.privacy.selections import DIRECTORY_NAME, SelectedPatients, collect_patients, compute_patient_costs
 from padsum.operations.patient_secret import SECRET_FILE_NAME
 from padsum.operations.site_ledger import confirm_charges
 from padsum.operations.site_resources import add_dataset
@@ -41,10 +42,10 @@ class Hospital:
         self.config = replace(config, learning=replace(config.learning, data=self.directory, lifetime_epsilon=8.5))
         self.log = CostLog()
 
-    def import_patients(self, numbers, is_stable=True, name=None):
+    def import_patients(self, numbers, is_stable=True, name=None, id_format="mrn-{}"):
         directory = self.directory.with_name(name or self.directory.name)
         bundle_directory = self.config.bundle_directory if is_stable else None
-        import_patients(directory, numbers, bundle_directory, label_names="label0")
+        import_patients(directory, numbers, bundle_directory, id_format, label_names="label0")
         if name:
             add_dataset(self.config, name, directory)
         self.restart()
@@ -100,6 +101,36 @@ def test_site_joins_again_with_new_patients_and_leaves_out_the_others(hospital):
     assert "leaves out 10 of 50 patients" in format_site_status(status)
     assert b'padsum_site_patients{dataset="default"} 50.0' in encode_metrics(status)
     assert status.lifetime_epsilon == pytest.approx(status.jobs[0].epsilon)
+
+
+@pytest.mark.parametrize("name", [None, "second"])
+@pytest.mark.parametrize("has_aliases", [True, False], ids=["this release", "0.5.0"])
+@pytest.mark.parametrize(
+    "id_formats", [("{:07d}A", "{}a"), ("{}-45", "{:06d}-45"), ("000A{}", "A{}"), ("{:040d}A", "{:040d}A")]
+)
+def test_other_leading_zeros_give_no_second_budget(config, id_formats, has_aliases, name):
+    (hospital := Hospital(config)).import_patients(range(1, 31), id_format=id_formats[0])
+    if not has_aliases:
+        manifest = json.loads((path := hospital.directory / "dataset.json").read_text())
+        del manifest["alias_count"]
+        path.write_text(json.dumps(manifest))
+        hospital.restart()
+    hospital.run_job()
+    hospital.import_patients(range(21, 61), name=name, id_format=id_formats[1])
+    assert hospital.get_status().dataset_budgets[-1].eligible_count == 30
+    assert hospital.count_left_out(hospital.run_job(dataset=name or "default")) == 10
+
+
+def test_patient_whom_one_job_has_read_under_two_hashes_pays_four_times():
+    selected = SelectedPatients("import.1", np.array([5, 6, 7], np.uint64), np.ones(3, bool))
+    selections = {selected.selection_id: PatientSelection(budget=1.0, secret_id="secret")}
+    hashes, aliases = collect_patients([(np.array([5, 8, 9], np.uint64), np.array([[6], [7], [0]], np.uint64))])
+    account = JobAccount("closed", 1.0, {"train": 0.5}, selections=selections)
+    assert compute_patient_costs([account], lambda _: selected, "secret", hashes, aliases=aliases).tolist() == [
+        2,
+        0.5,
+        0,
+    ]
 
 
 def test_patient_who_is_left_out_pays_nothing(hospital):
@@ -202,9 +233,9 @@ def test_restart_keeps_the_selection_of_a_running_job(hospital):
 
 
 def test_concurrent_jobs_on_two_data_sets_share_no_patient_and_both_go_on(hospital, monkeypatch):
-    def select_slowly(*arguments, compute=budget_module.compute_patient_costs):
+    def select_slowly(*arguments, compute=budget_module.compute_patient_costs, **options):
         """Without a lock, each job gets its costs before the other is admitted."""
-        costs = compute(*arguments)
+        costs = compute(*arguments, **options)
         with suppress(threading.BrokenBarrierError):
             barrier.wait()
         return costs

@@ -15,19 +15,27 @@ from padsum.datasets.dataset import DataError
 from padsum.datasets.images import PREPROCESSING_VERSION
 from padsum.storage import decode_with_checksum, encode_with_checksum
 
-CACHE_FORMAT_VERSION: Final = 4
-
-
-class _Attributes(msgspec.Struct, frozen=True, array_like=True):
-    """Further items of the array are ignored."""
-
-    patient_digest: bytes
+CACHE_FORMAT_VERSION: Final = 5
+_KEY_PREFIX_SIZE: Final = 8
 
 
 class _Row(msgspec.Struct, frozen=True):
+    """Format 4 also had an unkeyed hash of the DICOM PatientID."""
+
     key: bytes
-    attributes: _Attributes
     features: bytes
+
+
+def _decode_row(key: bytes, content: bytes | None) -> _Row | None:
+    """Return None if the row is damaged."""
+    with suppress(msgspec.DecodeError):
+        if (row := decode_with_checksum(content or b"", _Row, msgspec.msgpack)).key == key:
+            return row
+    return None
+
+
+def _upgrade_row(key: bytes, content: bytes | None) -> bytes | None:
+    return None if (row := _decode_row(key, content)) is None else encode_with_checksum(row, msgspec.msgpack)
 
 
 def _remove_damaged_cache(path: Path) -> None:
@@ -50,13 +58,14 @@ class EmbeddingCache:
         if is_writer:
             _remove_damaged_cache(path)
         self._path = path
-        self._key_prefix = hashlib.sha256(f"{PREPROCESSING_VERSION} {backbone_identity}".encode()).digest()[:8]
+        identity = f"{PREPROCESSING_VERSION} {backbone_identity}"
+        self._key_prefix = hashlib.sha256(identity.encode()).digest()[:_KEY_PREFIX_SIZE]
         if not path.exists():
             path.touch(mode=0o600)
         self._connection = sqlite3.connect(path, timeout=60)
         with self._run_transaction() as connection:
             (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version < CACHE_FORMAT_VERSION:  # Its rows lack a checksum, and may be of files that are now refused.
+            if version < 4:  # Its rows lack a checksum, and may be of files that are now refused.
                 connection.executescript(f"""
                     PRAGMA page_size = 16384;
                     PRAGMA journal_mode = WAL;
@@ -66,14 +75,28 @@ class EmbeddingCache:
                     PRAGMA user_version = {CACHE_FORMAT_VERSION};
                     COMMIT;
                 """)
+            elif version == 4:
+                connection.create_function("upgrade_row", 2, _upgrade_row)
+                connection.executescript(f"""
+                    UPDATE embeddings SET content = upgrade_row(key, CAST(content AS BLOB));
+                    VACUUM;
+                    PRAGMA user_version = {CACHE_FORMAT_VERSION};
+                """)
             elif version != CACHE_FORMAT_VERSION:
                 raise DataError(f"{path} has format version {version}; expected {CACHE_FORMAT_VERSION}. Delete it")
             connection.execute("PRAGMA synchronous = NORMAL")
 
-    def find_patient_digest(self, digest: bytes) -> bytes | None:
-        """Return None if `digest` is not cached, or its row is damaged."""
-        row = self._read_rows([digest]).get(digest)
-        return None if row is None else row.attributes.patient_digest
+    def has_features(self, digest: bytes) -> bool:
+        """Return whether `digest` has an intact row."""
+        return digest in self._read_rows([digest])
+
+    def iterate_other_features(self) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the content digest and the features of each intact row of another backbone or preprocessing."""
+        query = "SELECT key, CAST(content AS BLOB) FROM embeddings WHERE key < ? OR key > ?"
+        with self._run_transaction() as connection:
+            for key, content in connection.execute(query, (self._key_prefix, self._key_prefix + b"\xff" * 32)):
+                if row := _decode_row(key, content):
+                    yield key[_KEY_PREFIX_SIZE:], row.features
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
         """Return the concatenated features of `digests`."""
@@ -81,9 +104,9 @@ class EmbeddingCache:
             raise DataError(f"the embedding cache {self._path} was damaged during the import; repeat the command")
         return np.frombuffer(b"".join(rows[digest].features for digest in digests), "<f4")
 
-    def add_features(self, items: Iterable[tuple[bytes, bytes, bytes]]) -> None:
-        """Commit items of (content digest, patient digest, little-endian float32 features)."""
-        rows = (_Row(self._key_prefix + digest, _Attributes(patient), features) for digest, patient, features in items)
+    def add_features(self, items: Iterable[tuple[bytes, bytes]]) -> None:
+        """Commit items of (content digest, little-endian float32 features)."""
+        rows = (_Row(self._key_prefix + digest, features) for digest, features in items)
         with self._run_transaction() as connection:
             connection.executemany(
                 "INSERT OR REPLACE INTO embeddings VALUES (?, ?)",
@@ -96,9 +119,8 @@ class EmbeddingCache:
         query = f"SELECT key, CAST(content AS BLOB) FROM embeddings WHERE key IN ({','.join('?' * len(keys))})"
         with self._run_transaction() as connection:
             for key, content in connection.execute(query, keys):
-                with suppress(msgspec.DecodeError):
-                    if (row := decode_with_checksum(content or b"", _Row, msgspec.msgpack)).key == key:
-                        rows[key.removeprefix(self._key_prefix)] = row
+                if row := _decode_row(key, content):
+                    rows[key.removeprefix(self._key_prefix)] = row
         return rows
 
     def close(self) -> None:

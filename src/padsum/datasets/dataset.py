@@ -20,7 +20,15 @@ MANIFEST_NAME: Final = "dataset.json"
 LEDGER_DIRECTORY_NAME: Final = "ledgers"
 MISSING_LABEL: Final = -1
 SPLIT_NAMES: Final = ("train", "validation", "test")
-ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images", "patient_hashes", "attributes")
+ARRAY_NAMES: Final = (
+    "features",
+    "labels",
+    "patient_indices",
+    "images",
+    "patient_hashes",
+    "patient_aliases",
+    "attributes",
+)
 ATTRIBUTE_NAMES: Final = ("sex", "age", "view")
 SEX_NAMES: Final = ("female", "male")
 SPECIFIC_VIEW_NAMES: Final = ("pa", "ap", "lateral")
@@ -45,6 +53,8 @@ class Examples:
     stored data set it never decreases, so a patient's rows are adjacent. `images` (example_count, size, size) holds
     gray values from 0 to 255, or is None unless the import kept them. `patient_hashes` (example_count,) identifies a
     row's patient in all imports with the same `Dataset.patient_secret_id`, and is None without one.
+    `patient_aliases` (example_count, alias_count) has the hashes that other imports may have for the same ID with other
+    leading zeros, or 0. Imports up to 0.5.0 have none.
 
     `attributes` (example_count, 3) has an index into SEX_NAMES, an age in years and an index into SPECIFIC_VIEW_NAMES,
     or UNKNOWN_ATTRIBUTE for each. It is None without `Dataset.attribute_names`.
@@ -56,6 +66,7 @@ class Examples:
     images: NDArray[np.uint8] | None = None
     patient_hashes: NDArray[np.uint64] | None = None
     attributes: NDArray[np.int8] | None = None
+    patient_aliases: NDArray[np.uint64] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
@@ -65,7 +76,11 @@ class Examples:
 
     def iterate_digests(self) -> Iterator[bytes]:
         """Yield 8 bytes per row, which identify its image in all imports with the same backbone."""
-        return (hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in np.asarray(self.features))
+        return (compute_feature_digest(row.tobytes()) for row in np.asarray(self.features))
+
+
+def compute_feature_digest(features: bytes) -> bytes:
+    return hashlib.blake2b(features, digest_size=8).digest()
 
 
 @dataclass(frozen=True)
@@ -94,6 +109,10 @@ class Dataset:
     @property
     def image_size(self) -> int | None:
         return None if self.train.images is None else int(self.train.images.shape[1])
+
+    @property
+    def alias_count(self) -> int:
+        return 0 if self.train.patient_aliases is None else int(self.train.patient_aliases.shape[1])
 
     @property
     def feature_count(self) -> int:
@@ -130,6 +149,7 @@ class DatasetManifest(_Versioned, frozen=True):
     patient_secret_id: str = ""
     # Those that the import has found for any image. Releases up to 0.4.0 kept none.
     attribute_names: tuple[str, ...] = ()
+    alias_count: int = 0
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -143,6 +163,8 @@ class DatasetManifest(_Versioned, frozen=True):
             layouts["images"] = ("|u1", (self.image_size, self.image_size))
         if self.patient_secret_id:
             layouts["patient_hashes"] = ("<u8", ())
+        if self.alias_count:
+            layouts["patient_aliases"] = ("<u8", (self.alias_count,))
         if self.attribute_names:
             layouts["attributes"] = ("|i1", (len(ATTRIBUTE_NAMES),))
         return layouts

@@ -55,7 +55,15 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, str]:
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]
     transform = _create_gray_transform(dicom, pixels) if pixels.ndim == 2 else convert_to_gray
-    return pixels, transform, str(dicom.get("PatientID") or "")
+    return pixels, transform, _get_patient_id(dicom)
+
+
+def read_dicom_patient_id(content: bytes) -> str:
+    return _get_patient_id(pydicom.dcmread(io.BytesIO(content), stop_before_pixels=True, specific_tags=["PatientID"]))
+
+
+def _get_patient_id(dicom: pydicom.Dataset) -> str:
+    return str(dicom.get("PatientID") or "")
 
 
 def _prepare_stream(dicom: pydicom.Dataset) -> None:

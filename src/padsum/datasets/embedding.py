@@ -18,10 +18,10 @@ from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_im
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.cache import EmbeddingCache
 from padsum.datasets.devices import CPU
-from padsum.datasets.images import DecodedImage, decode_image, read_image_file
+from padsum.datasets.images import DecodedImage, decode_image, read_image_file, read_patient_id
 from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
-from padsum.datasets.splits import DIGEST_SIZE, hash_patient_id
+from padsum.datasets.splits import DIGEST_SIZE
 from padsum.datasets.workers import map_until_crash
 from padsum.resources import get_available_memory, get_whole_core_count
 
@@ -36,7 +36,7 @@ class ReadItem(NamedTuple):
     """`features` is None if they are cached already or were not requested, and `image` if it was not requested."""
 
     digest: bytes
-    patient_digest: bytes
+    patient_id: str
     features: bytes | None = None
     image: bytes | None = None
 
@@ -103,11 +103,11 @@ class _BatchReader:
             return decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
 
         image = quantize_pixels(decode_item(kept_size).pixels).tobytes() if kept_size else None
-        if self._cache and (patient_digest := self._cache.find_patient_digest(digest)) is not None:
-            return ReadItem(digest, patient_digest, image=image), None
+        if self._cache and self._cache.has_features(digest):
+            return ReadItem(digest, read_patient_id(content) if is_file else "", image=image), None
         backbone = self._get_backbone()
         pixels, patient_id = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
-        return ReadItem(digest, hash_patient_id(patient_id), image=image), pixels
+        return ReadItem(digest, patient_id, image=image), pixels
 
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""

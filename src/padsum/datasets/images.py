@@ -117,6 +117,16 @@ def decode_image(content: bytes, image_size: int) -> DecodedImage:
     return DecodedImage(prepare_pixels(_decode_png_or_jpeg(content, image_size), image_size))
 
 
+@_convert_errors()
+def read_patient_id(content: bytes) -> str:
+    """Return the `patient_id` of `decode_image`, without decoding any pixel."""
+    if not content.startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET):
+        return ""
+    from padsum.datasets.dicom import read_dicom_patient_id
+
+    return read_dicom_patient_id(content)
+
+
 def is_dicom_file(path: Path) -> bool:
     return _read_prefix(path).startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET)
 

@@ -25,7 +25,7 @@ from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.label_map import read_label_map
 from padsum.datasets.ownership import inherit_owner
-from padsum.datasets.patient_hashes import PatientSecret, compare_earlier_import
+from padsum.datasets.patient_hashes import PatientSecret, check_stable_ids, load_earlier_import
 from padsum.datasets.policy import Selection
 from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
 from padsum.datasets.source import UNASSIGNED_SPLIT, Source, SourceOptions
@@ -116,7 +116,8 @@ def import_dataset(
         if not len(report.labels):
             raise DataError("\n  ".join([f"{source_path} has no usable example", *report.notes]))
         secret_id = patient_secret.secret_id if patient_secret else ""
-        patient_hashes = patient_secret.hash_keys(report.patient_keys) if patient_secret else None
+        earlier = load_earlier_import(output_directory, secret_id, report.notes)
+        patients = patient_secret.hash_patients(report.patient_ids, earlier) if patient_secret else None
         attribute_names = list_known_attributes(report.attributes)
 
         def read_examples(rows: NDArray[np.intp]) -> Examples:
@@ -127,13 +128,14 @@ def import_dataset(
                 report.labels[rows],
                 report.patient_indices[rows],
                 images,
-                None if patient_hashes is None else patient_hashes[rows],
+                None if patients is None else patients.get_hashes(rows),
                 report.attributes[rows] if attribute_names else None,
+                None if patients is None else patients.get_aliases(rows),
             )
 
         order = np.argsort(report.patient_indices, kind="stable")
-        if note := compare_earlier_import(output_directory, secret_id, map(read_examples, iterate_row_batches(order))):
-            report.notes.append(note)
+        if earlier is not None and patients is not None:
+            check_stable_ids(output_directory, earlier, identity, patients, report.digests, cache)
         batches_by_split = {
             name: map(read_examples, iterate_row_batches(order[report.split_indices[order] == index]))
             for index, name in enumerate(SPLIT_NAMES)
@@ -206,14 +208,12 @@ def _record_problems(output_directory: Path, problems: list[str], skip_invalid: 
 
 def _store_results(batches: Iterable[list[ReadResult]], cache: EmbeddingCache) -> Generator[ReadResult, None, None]:
     """Commit new features in groups: a commit rewrites every index page that it touches."""
-    new_items: list[tuple[bytes, bytes, bytes]] = []
+    new_items: list[tuple[bytes, bytes]] = []
     commit_time = get_monotonic_time() + _COMMIT_INTERVAL_S
     try:
         for batch in batches:
             new_items += (
-                (result.digest, result.patient_digest, result.features)
-                for result in batch
-                if isinstance(result, ReadItem) and result.features
+                (result.digest, result.features) for result in batch if isinstance(result, ReadItem) and result.features
             )
             if len(new_items) >= _COMMIT_ITEM_COUNT or get_monotonic_time() >= commit_time:
                 cache.add_features(new_items)

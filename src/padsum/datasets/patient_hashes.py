@@ -1,7 +1,7 @@
 """Keyed hashes of patient IDs, by which a site recognizes a patient in all of its imports."""
 
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final
@@ -9,10 +9,31 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import DataError, Examples, load_dataset, read_manifest
+from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX
+from padsum.datasets.cache import EmbeddingCache
+from padsum.datasets.dataset import DataError, Dataset, compute_feature_digest, load_dataset, read_manifest
+from padsum.datasets.splits import compute_spelling_key, list_padded_spellings
+from padsum.datasets.writer import iterate_row_batches
 
 SECRET_BYTES: Final = 32
+# The hashes of 0.5.0 include the leading zeros of an ID that is no number. So a patient is looked up under each
+# spelling with fewer zeros than this.
+ALIAS_COUNT: Final = 32
 _HASH_BYTES: Final = 8
+
+
+@dataclass(frozen=True)
+class HashedPatients:
+    """`hashes` has a row per patient: the hash, and then the aliases. `indices` has each example's patient."""
+
+    hashes: NDArray[np.uint64] = field(repr=False)
+    indices: NDArray[np.intp] = field(repr=False)
+
+    def get_hashes(self, rows: NDArray[np.intp]) -> NDArray[np.uint64]:
+        return self.hashes[:, 0][self.indices[rows]]
+
+    def get_aliases(self, rows: NDArray[np.intp]) -> NDArray[np.uint64]:
+        return self.hashes[self.indices[rows], 1:]
 
 
 @dataclass(frozen=True)
@@ -25,47 +46,92 @@ class PatientSecret:
     def secret_id(self) -> str:
         return hashlib.blake2b(key=self.value, digest_size=_HASH_BYTES, person=b"secret ID").hexdigest()
 
-    def hash_keys(self, patient_keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
-        """`patient_keys` are the unkeyed hashes of the IDs' canonical forms."""
-        hashes = (
-            hashlib.blake2b(key.to_bytes(8, "little"), key=self.value, digest_size=_HASH_BYTES, person=b"patient")
-            for key in patient_keys.tolist()
-        )
-        return np.frombuffer(b"".join(item.digest() for item in hashes), "<u8")
+    def hash_patients(self, patient_ids: Sequence[str], earlier: Dataset | None) -> HashedPatients:
+        """A patient keeps the hash that they have in the `earlier` import, whatever their leading zeros are now."""
+        indices = {patient_id: index for index, patient_id in enumerate(dict.fromkeys(patient_ids))}
+        earlier_hashes = {value for _, value in _list_pairs(earlier)} if earlier else set()
+        hashes = np.zeros((len(indices), 1 + ALIAS_COUNT), np.uint64)
+        for patient_id, index in indices.items():
+            spellings = dict.fromkeys([patient_id, *list_padded_spellings(patient_id, ALIAS_COUNT)])
+            values = sorted(map(self._hash_spelling, spellings), key=lambda value: value not in earlier_hashes)
+            # The order of the aliases would show the number of zeros.
+            hashes[index, : len(values)] = np.array([values[0], *sorted(values[1:])], np.uint64)
+        return HashedPatients(hashes, np.array([indices[patient_id] for patient_id in patient_ids], np.intp))
+
+    def _hash_spelling(self, spelling: str) -> int:
+        key = compute_spelling_key(spelling)
+        digest = hashlib.blake2b(key, key=self.value, digest_size=_HASH_BYTES, person=b"patient").digest()
+        return int.from_bytes(digest, "little")
 
 
-def compare_earlier_import(directory: Path, secret_id: str, batches: Iterable[Examples]) -> str | None:
-    """Return a note if the import in `directory` has hashes that those of `batches` cannot be compared with.
-
-    Raise DataError if most of their common images have another patient ID now. A few IDs may have been corrected.
-    """
+def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Dataset | None:
+    """Return the import in `directory` if its hashes have `secret_id`. Add to `notes` if they have another one."""
     try:
-        if not read_manifest(directory).patient_secret_id:
+        if not (earlier_secret_id := read_manifest(directory).patient_secret_id):
             return None
-        earlier = load_dataset(directory)
+        if secret_id == earlier_secret_id:
+            return load_dataset(directory)
     except DataError:
         return None
-    if not secret_id:
-        return "The earlier import had --stable-patient-ids. Without it, all jobs count for all patients of this one."
-    if secret_id != earlier.patient_secret_id:
-        return (
-            "The earlier import had another bundle's patient secret, so its jobs count for all patients of this one. "
-            "If you still have that secret, copy it into this bundle and import again."
-        )
-    earlier_pairs = set(_iterate_pairs(earlier.splits.values()))
-    earlier_digests = {digest for digest, _ in earlier_pairs}
-    matches = [pair in earlier_pairs for pair in _iterate_pairs(batches) if pair[0] in earlier_digests]
+    notes.append(
+        "The earlier import had another bundle's patient secret, so its jobs count for all patients of this one. "
+        "If you still have that secret, copy it into this bundle and import again."
+        if secret_id
+        else "The earlier import had --stable-patient-ids. Without it, all jobs count for all patients of this one."
+    )
+    return None
+
+
+def check_stable_ids(
+    directory: Path,
+    earlier: Dataset,
+    backbone: str,
+    patients: HashedPatients,
+    content_digests: NDArray[np.uint8],
+    cache: EmbeddingCache,
+) -> None:
+    """Raise DataError if most images that `earlier` has too have another patient ID now. A few may be corrections.
+
+    An image is recognized by its features under any backbone in `cache`.
+    """
+    hashes_by_features: dict[bytes, set[int]] = {}
+    for digest, value in _list_pairs(earlier):
+        hashes_by_features.setdefault(digest, set()).add(value)
+    hashes_by_content = {
+        content_digest: values
+        for content_digest, features in cache.iterate_other_features()
+        if (values := hashes_by_features.get(compute_feature_digest(features)))
+    }
+    matches = []
+    for rows in iterate_row_batches(np.arange(len(content_digests))):
+        digests = [digest.tobytes() for digest in content_digests[rows]]
+        features = cache.read_features(digests).reshape(len(rows), -1)
+        for digest, row, own_hashes in zip(digests, features, patients.hashes[patients.indices[rows]], strict=True):
+            values = hashes_by_features.get(compute_feature_digest(row.tobytes())) or hashes_by_content.get(digest)
+            if values:
+                matches.append(not values.isdisjoint(own_hashes.tolist()))
     if 2 * (changed_count := matches.count(False)) > len(matches):
         raise DataError(
             f"nothing was imported, because the patient IDs are not stable: {changed_count} of the {len(matches)} "
             f"images that are already in {directory} have another ID there; export the same IDs, or omit "
             "--stable-patient-ids"
         )
-    return None
+    has_embeddings = any(name.startswith(EMBEDDINGS_PREFIX) for name in (backbone, earlier.backbone))
+    is_comparable = backbone == earlier.backbone or (bool(hashes_by_content) and not has_embeddings)
+    if not (matches or is_comparable) and set(patients.hashes[:, 0].tolist()).isdisjoint(
+        value for values in hashes_by_features.values() for value in values
+    ):
+        raise DataError(
+            f"nothing was imported, because the patient IDs may not be stable: {directory} has none of them, and its "
+            f"images of backbone={earlier.backbone!r} cannot be compared with these; export the same IDs, or omit "
+            "--stable-patient-ids. If all patients are new, import them into a new directory, and copy ledgers/ there"
+        )
 
 
-def _iterate_pairs(batches: Iterable[Examples]) -> Iterator[tuple[bytes, int]]:
-    """Yield the digest of each row's features, and its patient's hash."""
-    for examples in batches:
+def _list_pairs(dataset: Dataset) -> list[tuple[bytes, int]]:
+    """Return the digest of each row's features, and its patient's hash."""
+    pairs: list[tuple[bytes, int]] = []
+    for examples in dataset.splits.values():
         assert examples.patient_hashes is not None
-        yield from zip(examples.iterate_digests(), examples.patient_hashes.tolist(), strict=True)
+        pairs += zip(examples.iterate_digests(), examples.patient_hashes.tolist(), strict=True)
+    return pairs

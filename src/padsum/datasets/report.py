@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import Final, TypeAlias
 
 import numpy as np
@@ -13,8 +14,11 @@ from padsum.datasets.source import Source, SourceOptions
 from padsum.datasets.splits import (
     DIGEST_SIZE,
     assign_splits,
+    canonicalize_spelling,
     choose_patient_keys,
+    compute_spelling_key,
     find_split_conflicts,
+    has_fixed_width,
     hash_patient_id,
     list_canonical_keys,
     number_patients,
@@ -46,8 +50,8 @@ class SourceReport:
     notes: list[str]
     # Whether every patient has the split of their ID's canonical form. Another spelling may have another split.
     has_canonical_splits: bool
-    # An unkeyed hash of the canonical form of the patient's ID, or of the image without one. It is never stored.
-    patient_keys: NDArray[np.uint64] = field(repr=False)
+    # One result of `canonicalize_spelling` for all rows of a patient, or "" without an ID. It is never stored.
+    patient_ids: list[str] = field(repr=False)
 
 
 def build_report(
@@ -56,6 +60,7 @@ def build_report(
     item_count = len(source.labels)
     digests = bytearray()
     patient_digests: list[tuple[bytes, bytes]] = []  # From the tables, and from the file.
+    spellings = {b"": ""}  # By canonical key.
     is_usable = np.zeros(item_count, bool)
     problems, notes = list(source.problems), list(source.notes)
     embedded_count = 0
@@ -65,27 +70,34 @@ def build_report(
         if isinstance(result, str):
             problems.append(f"{source.get_item_name(index)}: {result}")
             continue
-        item_patients = (hash_patient_id(source.patient_ids[index]), result.patient_digest)
+        item_ids = source.patient_ids[index], result.patient_id
+        item_patients = hash_patient_id(item_ids[0]), hash_patient_id(item_ids[1])
         if not any(item_patients) and not options.one_image_per_patient:
             problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ID_HINT}")
         else:
             is_usable[index] = True
             digests += result.digest
             patient_digests.append(item_patients)
+            patient_id, digest = item_ids[not item_patients[0]], item_patients[0] or item_patients[1]
+            spellings.setdefault(digest[DIGEST_SIZE // 2 :], canonicalize_spelling(patient_id))
             embedded_count += result.features is not None
 
     indices = np.flatnonzero(is_usable)
     content_keys = _convert_to_keys(digests)
     patient_keys = choose_patient_keys(patient_digests)
     has_patient = np.array(list(map(bool, patient_keys)), bool)
+    canonical_keys = list_canonical_keys(patient_digests)
+    patient_ids = [spellings[key] for key in canonical_keys]
+    if has_fixed_width(filter(None, patient_ids)):
+        canonical_keys = [compute_spelling_key(patient_id) if patient_id else b"" for patient_id in patient_ids]
     # Without a patient ID, the content decides, which keeps identical images in one split.
-    group_keys, canonical_keys = (
+    group_keys, canonical_group_keys = (
         np.where(has_patient, _convert_to_keys(bytearray().join(key.ljust(DIGEST_SIZE) for key in keys)), content_keys)
-        for keys in (patient_keys, list_canonical_keys(patient_digests))
+        for keys in (patient_keys, canonical_keys)
     )
     splits, canonical_splits = (
         assign_splits(keys, source.split_indices[indices], options.validation_fraction, options.test_fraction)
-        for keys in (group_keys, canonical_keys)
+        for keys in (group_keys, canonical_group_keys)
     )
     is_kept = has_patient | options.one_image_per_patient
     problems += [
@@ -119,7 +131,7 @@ def build_report(
         problems=problems,
         notes=notes,
         has_canonical_splits=np.array_equal(splits, canonical_splits),
-        patient_keys=canonical_keys[is_kept],
+        patient_ids=list(compress(patient_ids, is_kept)),
     )
 
 

@@ -3,7 +3,7 @@
 import hashlib
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import Any, Final
 
@@ -32,7 +32,7 @@ _TRAIN, _VALIDATION, _TEST = range(3)
 
 
 def is_unknown_patient(patient_id: str) -> bool:
-    text = canonicalize_id(patient_id)
+    text = canonicalize_spelling(patient_id)
     return get_name_key(text) in _PLACEHOLDER_KEYS or _PLACEHOLDER_PATTERN.fullmatch(text) is not None
 
 
@@ -42,7 +42,7 @@ def normalize_id(text: str) -> str:
     return (match[1].lstrip("0") or "0") if (match := _NUMERIC_ID_PATTERN.fullmatch(text)) else text
 
 
-def canonicalize_id(text: str) -> str:
+def canonicalize_spelling(text: str) -> str:
     """Also undo Unicode's equivalent forms, invisible characters, padding, and a floating-point column's exponent."""
     if not text.isascii():
         visible_text = "".join(character for character in text if unicodedata.category(character) != "Cf")
@@ -51,12 +51,32 @@ def canonicalize_id(text: str) -> str:
     return f"{Decimal(text):f}" if _FLOAT_ID_PATTERN.fullmatch(text) else text
 
 
+def canonicalize_id(text: str) -> str:
+    """Also remove the leading zeros of an ID that is no number: 007A and 7a are equal."""
+    spelling = canonicalize_spelling(text)
+    return spelling[:-1].lstrip("0") + spelling[-1:]
+
+
+def compute_spelling_key(spelling: str) -> bytes:
+    return hashlib.sha256(spelling.encode()).digest()[:_KEY_SIZE]
+
+
+def list_padded_spellings(spelling: str, count: int) -> list[str]:
+    """Return the results of `canonicalize_spelling` for the same ID with fewer than `count` leading zeros."""
+    canonical_id = canonicalize_id(spelling)
+    return [canonical_id] if canonical_id.isdecimal() else ["0" * length + canonical_id for length in range(count)]
+
+
+def has_fixed_width(spellings: Iterable[str]) -> bool:
+    """Return whether all IDs that are no numbers have one length, as hashes do. Their leading zeros are then fixed."""
+    return len({len(spelling) for spelling in spellings if not spelling.isdecimal()}) <= 1
+
+
 def hash_patient_id(patient_id: str) -> bytes:
     """Return the keys of the normalized ID and of its canonical form, or an empty value if the patient is unknown."""
     if is_unknown_patient(patient_id):
         return b""
-    forms = normalize_id(patient_id), canonicalize_id(patient_id)
-    return b"".join(hashlib.sha256(form.encode()).digest()[:_KEY_SIZE] for form in forms)
+    return compute_spelling_key(normalize_id(patient_id)) + compute_spelling_key(canonicalize_id(patient_id))
 
 
 def list_canonical_keys(patient_digests: Sequence[tuple[bytes, bytes]]) -> list[bytes]:

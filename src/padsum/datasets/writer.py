@@ -153,6 +153,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         importer_version=template.importer_version,
         patient_secret_id=template.patient_secret_id,
         attribute_names=template.attribute_names,
+        alias_count=template.alias_count,
     )
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])

@@ -12,7 +12,7 @@ from padsum.datasets.dataset import SPLIT_NAMES, DataError, map_array, read_mani
 from padsum.learning.privacy.accounting import calibrate_budget, compute_lifetime_limit
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.lifetime import get_import_scope
-from padsum.learning.privacy.selections import compute_highest_cost, compute_patient_costs, join_hashes
+from padsum.learning.privacy.selections import collect_patients, compute_highest_cost, compute_patient_costs
 from padsum.learning.settings import LearningSettings
 
 
@@ -61,11 +61,19 @@ class PatientBudgets:
             return None
         secret_id, privacy = manifest.patient_secret_id, self._settings.privacy
         array_name = "patient_hashes" if secret_id else "patient_indices"
-        keys = join_hashes(map_array(directory, manifest, split, array_name).astype("u8") for split in SPLIT_NAMES)
+        keys, aliases = collect_patients(
+            (
+                map_array(directory, manifest, split, array_name).astype("u8"),
+                map_array(directory, manifest, split, "patient_aliases") if manifest.alias_count else None,
+            )
+            for split in SPLIT_NAMES
+        )
         max_cost, eligible_count = compute_lifetime_limit(self._settings) - calibrate_budget(privacy), len(keys)
         if self._lifetime_costs.get_cost(get_import_scope(secret_id, manifest.revision)) > max_cost:
             eligible_count = 0
         elif secret_id:
-            costs = compute_patient_costs(self._accounts.values(), self._load_selection, secret_id, keys)
+            costs = compute_patient_costs(
+                self._accounts.values(), self._load_selection, secret_id, keys, aliases=aliases
+            )
             eligible_count = int((costs <= max_cost).sum())
         return DatasetBudget(name, bool(secret_id), len(keys), eligible_count, privacy.epsilon)

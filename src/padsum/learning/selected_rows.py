@@ -70,7 +70,7 @@ class _Subset:
 
 def _select_rows(examples: Examples, mask: NDArray[np.bool_]) -> Examples:
     """The result has a placeholder for the images, which occupies no memory."""
-    subset = replace(examples, images=None).select_rows(np.flatnonzero(mask))
+    subset = replace(examples, images=None, patient_aliases=None).select_rows(np.flatnonzero(mask))
     if examples.images is None:
         return subset
     return replace(subset, images=np.broadcast_to(np.uint8(0), (len(subset), *examples.images.shape[1:])))

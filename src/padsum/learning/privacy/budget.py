@@ -32,7 +32,7 @@ from padsum.learning.privacy.accounts import (
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.privacy.lifetime import EVERY_PATIENT, LifetimeCosts, Scope, get_job_scope
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
-from padsum.learning.privacy.selections import SelectedPatients, compute_patient_costs, join_hashes
+from padsum.learning.privacy.selections import SelectedPatients, collect_patients, compute_patient_costs
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
@@ -377,9 +377,13 @@ class HospitalBudget:
     def _create_selection(self, progress: JobProgress, dataset: Dataset) -> SelectedPatients:
         """Durably select the patients who can afford the job's whole budget beside all other jobs."""
         store = self.ledger.selections
-        hashes = join_hashes(item.patient_hashes for item in dataset.splits.values() if item.patient_hashes is not None)
+        hashes, aliases = collect_patients(
+            (item.patient_hashes, item.patient_aliases)
+            for item in dataset.splits.values()
+            if item.patient_hashes is not None
+        )
         others = [account for job_id, account in self.ledger.accounts.items() if job_id != progress.job_id]
-        costs = compute_patient_costs(others, store.load_selection, dataset.patient_secret_id, hashes)
+        costs = compute_patient_costs(others, store.load_selection, dataset.patient_secret_id, hashes, aliases=aliases)
         selection_id = dataset.revision + SELECTION_SEPARATOR + secrets.token_hex(8)
         is_selected = costs + progress.budget <= compute_lifetime_limit(self._settings)
         selected = SelectedPatients(selection_id, hashes, is_selected)

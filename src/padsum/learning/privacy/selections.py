@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Final, Literal, TypeAlias
+from typing import Final, Literal, NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
@@ -41,14 +41,20 @@ class SelectedPatients:
 
     def find_indices(self, hashes: PatientHashes) -> NDArray[np.intp]:
         """Return the index of each of `hashes` in `self.hashes`, or -1."""
-        indices = np.searchsorted(self.hashes, hashes)
-        return np.where(
-            (indices < len(self.hashes)) & (np.append(self.hashes, np.uint64(0))[indices] == hashes), indices, -1
-        )
+        return _find_indices(self.hashes, hashes)
 
     def match_indices(self, indices: NDArray[np.intp]) -> NDArray[np.bool_]:
         return np.append(self.is_selected, False)[indices]
 
+
+class Aliases(NamedTuple):
+    """Further sorted `hashes` that a selection may have for the patients with `patient_indices`."""
+
+    hashes: PatientHashes = np.empty(0, np.uint64)
+    patient_indices: NDArray[np.intp] = np.empty(0, np.intp)
+
+
+NO_ALIASES: Final = Aliases()
 
 SelectionLoader: TypeAlias = Callable[[str], SelectedPatients | None]
 
@@ -124,30 +130,57 @@ def join_hashes(arrays: Iterable[PatientHashes]) -> PatientHashes:
     return np.concatenate([hashes[:1], hashes[1:][hashes[1:] != hashes[:-1]]])
 
 
+def collect_patients(splits: Iterable[tuple[PatientHashes, PatientHashes | None]]) -> tuple[PatientHashes, Aliases]:
+    """Return the distinct patients of each split's `Examples.patient_hashes` and `Examples.patient_aliases`."""
+    splits = list(splits)
+    hashes = join_hashes(row_hashes for row_hashes, _ in splits)
+    parts = [NO_ALIASES]
+    for row_hashes, row_aliases in splits:
+        if row_aliases is not None:
+            split_hashes, rows = np.unique(row_hashes, return_index=True)
+            is_alias = (values := row_aliases[rows]) != 0
+            parts.append(Aliases(values[is_alias], np.searchsorted(hashes, split_hashes).repeat(is_alias.sum(axis=1))))
+    alias_hashes, patient_indices = map(np.concatenate, zip(*parts, strict=True))
+    order = np.argsort(alias_hashes)
+    return hashes, Aliases(alias_hashes[order], patient_indices[order])
+
+
+def _find_indices(sorted_hashes: PatientHashes, hashes: PatientHashes) -> NDArray[np.intp]:
+    if not len(sorted_hashes):
+        return np.full(len(hashes), -1, np.intp)
+    indices = np.searchsorted(sorted_hashes, hashes)
+    return np.where(sorted_hashes.take(indices, mode="clip") == hashes, indices, -1)
+
+
 def compute_patient_costs(
     accounts: Iterable[JobAccount],
     load_selection: SelectionLoader,
     secret_id: str,
     hashes: PatientHashes,
     get_cost: Callable[[JobAccount], float] = lambda account: account.committed_cost,
+    aliases: Aliases = NO_ALIASES,
 ) -> NDArray[np.float64]:
     """Return what `accounts` have cost each patient of `hashes`, whose secret has `secret_id`.
 
     A job counts for every patient unless all of its selections are known and have that secret. Otherwise it counts for
-    a patient up to the highest budget of a selection with that patient. No value depends on another patient.
+    a patient up to the highest budget of a selection with that patient. A selection that has one patient under k hashes
+    costs them k² times as much. No value depends on another patient.
     """
     costs = np.zeros(len(hashes))
     # The search takes most of the time, and successive jobs usually have the same import.
-    searched_hashes, indices = hashes, np.arange(len(hashes))
+    searched_hashes, indices, alias_indices = hashes, np.arange(len(hashes)), np.full(len(hashes), -1)
     for account in accounts:
         selections = list(map(load_selection, account.selections)) if account.secret_id == secret_id else [None]
-        max_costs = np.full(len(hashes), np.inf if None in selections else 0.0)
+        job_costs = np.full(len(hashes), get_cost(account) if None in selections else 0.0)
         for patients in filter(None, selections):
             if not np.array_equal(patients.hashes, searched_hashes):
                 searched_hashes, indices = patients.hashes, patients.find_indices(hashes)
-            budget = account.selections[patients.selection_id].budget
-            max_costs = np.maximum(max_costs, budget * patients.match_indices(indices))
-        costs += np.minimum(max_costs, get_cost(account))
+                alias_indices = _find_indices(aliases.hashes, patients.hashes)
+            alias_patients = aliases.patient_indices[alias_indices[patients.is_selected & (alias_indices >= 0)]]
+            counts = patients.match_indices(indices) + np.bincount(alias_patients, minlength=len(hashes))
+            cost = min(account.selections[patients.selection_id].budget, get_cost(account))
+            job_costs = np.maximum(job_costs, cost * counts * counts)
+        costs += job_costs
     return costs
 
 
