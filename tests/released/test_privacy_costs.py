@@ -19,7 +19,7 @@ from padsum.legacy.costs import upgrade_costs
 from padsum.legacy.model.replay import FrozenModel
 from padsum.legacy.model.signed_job import ParticipationCosts, SignedJob
 from padsum.operations.recovery import RecoveryPlan
-from padsum.protocol.costs import PrivacyCosts
+from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.log import CostsMigrated, Entry, JobChanged, LogRecovered, LogState, ModelVersion, RoundAbandoned
 from padsum.protocol.log_transitions import apply_body
 from padsum.replication.errors import BlobUnavailableError, DiskReadError
@@ -182,6 +182,21 @@ async def test_crash_after_the_upgrades_stop_does_not_close_the_costs(status, is
         log.append_entry(LogRecovered(9, True))
     await log.start_leader()
     assert log.state.privacy_costs.jobs[log.model.job_id].state == expected_state
+
+
+@pytest.mark.parametrize("earlier_body", [None, LogRecovered(9, True), "migration"])
+async def test_upgrade_names_a_stopped_job_so_that_hospitals_can_read_its_id(earlier_body):
+    log = OldLog("stopped")
+    if earlier_body == "migration":
+        # Release 0.5.0 has committed only the costs.
+        earlier_body = CostsMigrated(PrivacyCosts({log.model.job_id: JobCosts("closed")}))
+    if earlier_body:
+        log.append_entry(earlier_body)
+    await log.start_leader()
+    index = log.state.index
+    await log.start_leader()
+    assert {key: job.status for key, job in log.state.jobs.items()} == {log.model.job_id: "stopped"}
+    assert (log.state.privacy_costs.jobs[log.model.job_id].state, log.state.index) == ("closed", index)
 
 
 @pytest.mark.parametrize("status", ["running", "stopped"])

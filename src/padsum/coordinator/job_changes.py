@@ -11,6 +11,7 @@ from padsum.coordinator.models import ModelStore
 from padsum.coordinator.replica import RoundLeadership
 from padsum.learning.model import ReplayedModel
 from padsum.legacy.costs import upgrade_costs
+from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.log import (
     CostsMigrated,
@@ -90,15 +91,17 @@ async def _end_job(
     if not (is_recovered or isinstance(model, ReplayedModel)) or (job.status == "queued" and model is not None):
         return
     costs = None if state.privacy_costs.jobs else await _read_earlier_costs(state, archive, is_recovered)
-    if costs and is_recovered:
+    are_costs_final = is_recovered or job.status == "stopped"
+    if costs and are_costs_final:
         await leadership.commit(CostsMigrated(costs))
     for round_id in job.active_round_ids:
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job", job_id=job_id))
     if model is None:
         await leadership.commit(JobChanged("stopped", b"", False, job_id))
-    elif job.status != "stopped" or not is_stored:
+    elif job.status != "stopped" or not is_stored or job_id == UNNAMED_JOB_ID:
+        # This also names a job that an earlier release has stopped. No message to a hospital can have an empty job ID.
         await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
-    if costs and not is_recovered:
+    if costs and not are_costs_final:
         # After the stop, which would close the job's costs. No hospital has compared this log yet, so they stay open
         # until the next job, and a forced recovery before that marks them as lost.
         await leadership.commit(CostsMigrated(costs))
