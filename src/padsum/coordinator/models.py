@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_indexes
 from padsum.coordinator.maintenance_requests import ModelLoss
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.legacy.log_state import UNNAMED_JOB_ID
@@ -55,8 +55,9 @@ class ModelStore:
             if not (job := state.get_job(job_id)).version.digest:
                 return None
             if job_id in self._histories and self._histories[job_id][1] <= job.version.entry_index:
-                # The history may be too old, or belong to entries or blobs that a forced recovery has lost.
-                with contextlib.suppress(ProtocolError, BlobUnavailableError):
+                # The history may precede skipped entries, such as an update that later sums depend on, or belong to
+                # entries or blobs that a forced recovery has lost. Only a failure from the checkpoint on is final.
+                with contextlib.suppress(PadsumError):
                     return await self._replay_entries(job_id, job)
             history = await load_checkpoint(self._replica, job.checkpoint.digest, self.load_model)
             self.put_history(job_id, history, job.checkpoint.entry_index)
