@@ -4,17 +4,20 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator import requests
+from padsum.coordinator import model_loading, requests
+from padsum.coordinator.model_loading import list_missing_models
 from padsum.coordinator.models import summarize_job
 from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model, load_model, sign_update
 from padsum.protocol import log
+from padsum.protocol.history import ModelUpdateError
 from padsum.protocol.messages import BudgetReport
 from padsum.replication.errors import BlobUnavailableError
 from tests.protocol.test_log import close_round
 from tests.support.learning import advance_to, build_job
 from tests.support.terms import HOSPITAL_COUNT, MemoryLog, create_job, run_term, start_job
+from tests.support.waiting import wait_until_async
 
 NO_PRIVACY = PrivacySettings(enabled=False)
 
@@ -182,11 +185,72 @@ async def test_new_leader_serves_other_jobs_beside_a_slow_and_a_lost_model():
         with pytest.raises(BlobUnavailableError):
             await control.term.wait_for_model(lost.job_id)
         assert list(control.term.leader.jobs) == [healthy.job_id]
-        assert "in job 2, the current model cannot be rebuilt" in memory_log.model_problem
+        [problem] = list_missing_models(memory_log.state, control.term.load_errors)
+        assert "in job 2, the current model cannot be rebuilt" in problem
         await set_status(control, lost, "stopped")
         assert not memory_log.state.closed_entries and not memory_log.state.privacy_costs.is_open(lost.job_id)
         memory_log.gates[slow.digest].set()
         assert (await control.term.wait_for_model(slow.job_id)).digest == slow.digest
+
+
+async def test_lost_model_blocks_the_replica_only_until_it_is_stopped_or_another_job_runs(monkeypatch):
+    monkeypatch.setattr(model_loading, "RETRY_INTERVAL_S", 0.001)
+    async with run_term(memory_log := MemoryLog()) as control:
+        healthy, lost = await start_job(control), await start_job(control)
+    del memory_log.blobs[lost.digest]
+    async with run_term(memory_log) as control:
+        await wait_until_async(lambda: control.term.load_errors)
+        assert memory_log.model_problem is None
+        await set_status(control, healthy, "paused")
+        await wait_until_async(lambda: memory_log.model_problem)
+        assert "in job 2, the current model cannot be rebuilt" in memory_log.model_problem
+        await set_status(control, lost, "stopped")
+        await wait_until_async(lambda: memory_log.model_problem is None)
+        assert not list_missing_models(memory_log.state, control.term.load_errors)
+
+
+async def start_job_with_closed_round(memory_log):
+    async with run_term(memory_log) as control:
+        model = await start_job(control, rounds=10)
+    memory_log.apply_body(log.RoundsReserved(1000, 1))
+    memory_log.apply_body(close_round(1000, model.job_id))
+    return model
+
+
+def build_change(model, status):
+    """Without `status`, return an extension."""
+    if status is None:
+        return requests.UpdateJob(sign_update(model.progress, replace(model.job, rounds=20), None))
+    return requests.SetJobStatus(status, model.job_id)
+
+
+@pytest.mark.parametrize("status", [None, "paused", "stopped"])
+async def test_change_follows_the_inherited_round_of_a_job_that_is_still_loading(status):
+    async def commit_round_end(body, blobs):
+        await asyncio.sleep(0.1)
+        return memory_log.apply_body(body)
+
+    model = await start_job_with_closed_round(memory_log := MemoryLog())
+    memory_log.gates[model.digest], memory_log.commit = asyncio.Event(), commit_round_end
+    async with run_term(memory_log) as control:
+        asyncio.get_running_loop().call_soon(memory_log.gates[model.digest].set)
+        await control.change_job(build_change(model, status), lambda: True)
+    round_end, change = (entry.body for entry in memory_log.entries[-2:])
+    assert isinstance(round_end, log.RoundAbandoned) and change.status == (status or "running")
+    assert "model is unavailable" not in round_end.reason
+
+
+@pytest.mark.parametrize("error", [BlobUnavailableError("planted"), ModelUpdateError("planted")])
+@pytest.mark.parametrize("status", ["paused", "stopped"])
+async def test_only_a_pause_or_stop_abandons_the_inherited_round_of_a_job_that_fails_to_load(status, error):
+    model = await start_job_with_closed_round(memory_log := MemoryLog())
+    memory_log.read_blob = mock.AsyncMock(side_effect=error)
+    async with run_term(memory_log) as control:
+        with pytest.raises(type(error), match="planted"):
+            await control.change_job(build_change(model, None), lambda: True)
+        assert memory_log.state.closed_entries
+        await set_status(control, model, status)
+        assert (list_statuses(control), memory_log.state.closed_entries) == ([status], ())
 
 
 @pytest.mark.parametrize(

@@ -35,7 +35,15 @@ from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
-from padsum.protocol.log import JobArchived, JobChanged, RoundAbandoned, RoundSaved, TermStarted
+from padsum.protocol.log import (
+    JobArchived,
+    JobChanged,
+    JobSchedule,
+    JobScheduled,
+    RoundAbandoned,
+    RoundSaved,
+    TermStarted,
+)
 from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import DiskReadError, DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
@@ -314,6 +322,28 @@ async def test_backup_reports_an_archived_model_that_is_lost_everywhere(cluster,
     assert (await create_backup(operator, backup_directory)).lost_file_count == 0
 
 
+async def test_lost_aggregate_of_the_latest_job_keeps_no_other_round_out_of_the_backup(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(3)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    for key in range(3):
+        cluster.get_blob_path(key, cluster.saved_entries[1].body.aggregate_digest).unlink()
+    cluster.start()
+    leader_id, leadership = await cluster.find_leader()
+
+    with pytest.raises(BackupError, match=r"no coordinator could supply them.*holds all other files"):
+        await create_backup(operator, backup_directory)
+    manifest = BackupLog(backup_directory).state
+    assert (manifest.saved_round_count, manifest.missing_round_count) == (3, 1)
+    with pytest.raises(BackupError, match="--allow-incomplete-model"):
+        await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+
+    await leadership.commit(JobScheduled(cluster.replicas[leader_id].state.latest_job_id, "stopped", JobSchedule()))
+    assert (await create_backup(operator, backup_directory)).lost_file_count == 1
+    await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+
+
 async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(cluster, tmp_path):
     await cluster.save_rounds(1)
     await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")
@@ -565,6 +595,7 @@ async def test_backup_names_the_coordinators_while_their_reads_fail(cluster, tmp
     await cluster.save_rounds(2)
     with fail_reads("replica/blobs/*/*"), pytest.raises(BackupError, match="no coordinator could supply them"):
         await create_backup(operator, tmp_path / "backup")
+    assert BackupLog(tmp_path / "backup").state.index == 0
     assert (await create_backup(operator, tmp_path / "backup")).saved_round_count == 2
 
 

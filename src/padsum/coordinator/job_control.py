@@ -22,7 +22,7 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.learning.model import GlobalModel, has_settings, load_model
 from padsum.masking.policy import Policy
 from padsum.protocol.log import MAX_UNFINISHED_JOB_COUNT, JobChanged, JobScheduled, JobState, JobStatus
-from padsum.replication.errors import BlobUnavailableError, ReplicationError
+from padsum.replication.errors import ReplicationError
 from padsum.scheduling.settings import RoundSettings
 
 RETRY_INTERVAL_S = 0.5
@@ -117,9 +117,9 @@ class JobControl:
             job_id = request.signed_job.decode_statement().job_id
         else:
             job_id = self._select_job_id() if request.job_id is None else request.job_id
-        job_id = self._find_logged_id(job_id)
         is_drained = not isinstance(request, requests.ScheduleJob)
-        async with (self.term.quiesce_job if is_drained else self.term.lock_job)(job_id):
+        is_halt = isinstance(request, requests.SetJobStatus) and request.status in ("paused", "stopped")
+        async with self.term.quiesce_job(job_id, may_abandon=is_halt) if is_drained else self.term.lock_job(job_id):
             if not is_awaited():
                 raise ReplicationError("the operator has given up while a round was active")
             match request:
@@ -155,11 +155,6 @@ class JobControl:
         if len(job_ids := [key for key, job in jobs.items() if not job.is_ended] or list(jobs)[-1:]) > 1:
             raise JobStateError(f"{len(job_ids)} jobs are unfinished, so the request needs a job_id")
         return job_ids[0]
-
-    def _find_logged_id(self, job_id: str) -> str:
-        """The log does not name a job that an earlier release has stopped."""
-        jobs = self.term.leader.jobs
-        return next((key for key, job in jobs.items() if job.history and job.history.model.job_id == job_id), job_id)
 
     def _require_job(self, job_id: str) -> JobState:
         if not (job := self.term.leader.state.get_job(job_id)).version.digest:
@@ -226,9 +221,8 @@ class JobControl:
             )
         try:
             model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
-        except BlobUnavailableError:
-            if status == "stopped":
-                await self.term.abandon_inherited_rounds(job_id)
+        except PadsumError as error:
+            logger.warning("the job becomes %s without its model: %s", status, error, extra={"job_id": job_id})
         else:
             if status == "running":
                 failures = model.progress.plugin_failures.reset_level()

@@ -2,14 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model_header import ModelHeader
-from padsum.protocol.log import JobState, RoundClosed
+from padsum.protocol.log import JobState, LogState, RoundClosed
 from padsum.replication.errors import BlobUnavailableError, ReplicationError
 
 RETRY_INTERVAL_S = 0.5
@@ -92,15 +92,10 @@ class ModelLoading:
         self._report_errors()
 
     def _report_errors(self) -> None:
-        """The lost model of an earlier job that has ended is left to the replicas' repair."""
+        """A lost model is a problem of the whole replica only while no other job can save a round."""
         state = self._replica.state
-        problems = (
-            describe_missing_model(error, job.number)
-            for job_id, job in state.jobs.items()
-            if isinstance(error := self.errors.get(job_id), BlobUnavailableError)
-            and (not job.is_ended or job_id == next(reversed(state.jobs)))
-        )
-        self._replica.model_problem = next(problems, None)
+        can_save = any(job.is_running and job_id not in self.errors for job_id, job in state.jobs.items())
+        self._replica.model_problem = None if can_save else next(iter(list_missing_models(state, self.errors)), None)
 
     async def _read_masked_sums(self, job: JobState) -> dict[int, bytes]:
         masked_sums = {}
@@ -114,9 +109,19 @@ class ModelLoading:
         return masked_sums
 
 
+def list_missing_models(state: LogState, errors: Mapping[str, PadsumError]) -> list[str]:
+    """Describe those of `errors` that await the operator. The model of a discontinued job is left to the repair."""
+    return [
+        describe_missing_model(error, job.number)
+        for job_id, job in state.jobs.items()
+        if isinstance(error := errors.get(job_id), BlobUnavailableError) and not state.is_job_discontinued(job_id)
+    ]
+
+
 def describe_missing_model(error: BlobUnavailableError, job_number: int = 0) -> str:
     return (
         f"{f'in job {job_number}, ' if job_number else ''}the current model cannot be rebuilt: {error}; start a "
         "coordinator that has that file, or copy it from a backup's blobs/ to data/replica/blobs/; `padsum job stop` "
-        "ends only this job, and `padsum recover` returns to an earlier model instead, but ends all jobs"
+        "ends only this job; while no other job is running, `padsum recover` returns to an earlier model instead, but "
+        "ends all started jobs"
     )

@@ -35,6 +35,7 @@ from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import Entry, JobArchived, JobChanged, JobScheduled, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
+from padsum.replication.machine.quorum import get_majority
 from padsum.replication.messages import FetchBlob
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
@@ -58,7 +59,11 @@ class RemoteReplica:
 
 
 async def create_backup(config: OperatorConfig, output_directory: Path) -> BackupManifest:
-    """Create a backup, or extend and repair an earlier one. The manifest changes last, once every file is verified."""
+    """Create a backup, or extend and repair an earlier one. The manifest changes last, once every file is verified.
+
+    If the coordinators have lost a blob of a job that is not discontinued, write the manifest, so that the other jobs'
+    rounds are backed up, and then raise BackupError.
+    """
     if not is_unused_directory(output_directory):
         # `lock_directory` deletes temporary files, so a directory that is no backup is refused before that.
         read_manifest(output_directory, config)
@@ -85,11 +90,14 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                         break
                 lost_entries = list_lost_blobs(store)
                 if damage := describe_damage(store, output_directory, len(lost_entries)):
-                    raise BackupError(f"{damage}, and no coordinator could supply them: see `padsum status`")
+                    damage += ", and no coordinator could supply them: see `padsum status`"
+                    if store.damaged_segments or not await _is_loss_confirmed(client, store.damaged_blobs):
+                        raise BackupError(damage)
                 lost_digests = lost_entries.keys() | await _copy_final_blobs(client, store)
                 await store.run_write(store.blobs.sync_directories)
                 incomplete_counts = await _count_incomplete_entries(store)
-                incomplete_counts.update({item.index: type(item.body) for item in lost_entries.values()}.values())
+                entry_types = {item.index: type(item.body) for item in store.damaged_blobs.values()}
+                incomplete_counts.update(entry_types.values())
                 manifest = replace(
                     manifest.replace_end(store.head_state),
                     format_version=FORMAT_VERSION,
@@ -100,6 +108,10 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
+        if damage:
+            raise BackupError(
+                f"{damage}. The backup holds all other files up to round {manifest.round_id}, and nothing was pruned"
+            )
         if not manifest.possible_holder_ids:
             try:
                 await client.call_all(RecordBackup(), type(None))
@@ -209,6 +221,12 @@ async def _list_possible_holders(client: OperatorClient, digests: Collection[byt
                 holder_ids.append(coordinator_id)
                 break
     return tuple(holder_ids)
+
+
+async def _is_loss_confirmed(client: OperatorClient, digests: Collection[bytes]) -> bool:
+    """Return whether a majority lacks all of `digests`. A copy that has only failed leaves the manifest as it is."""
+    holder_ids = await _list_possible_holders(client, digests)
+    return len(client.coordinators) - len(holder_ids) >= get_majority(len(client.coordinators))
 
 
 async def _copy_final_blobs(client: OperatorClient, store: RoundStore) -> set[bytes]:

@@ -172,14 +172,13 @@ async def list_damaged_jobs(backup: BackupLog, entries: Collection[Entry]) -> li
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
-    """Return the damaged blobs of earlier jobs that have ended, and those before a forced recovery and a checkpoint."""
+    """Return the damaged blobs of discontinued jobs, and those before a forced recovery and a checkpoint."""
     state, log_format = store.state, store.log_format
 
     def is_lost(entry: Entry) -> bool:
-        job = state.jobs.get(job_id := log_format.get_series_id(entry))
-        if job is None or log_format.is_permanent(entry) or (job.is_ended and job_id != state.latest_job_id):
+        if state.is_job_discontinued(job_id := log_format.get_series_id(entry)) or log_format.is_permanent(entry):
             return True
-        return entry.term < state.forced_recovery_term and entry.index < job.checkpoint.entry_index
+        return entry.term < state.forced_recovery_term and entry.index < state.jobs[job_id].checkpoint.entry_index
 
     return {digest: entry for digest, entry in store.damaged_blobs.items() if is_lost(entry)}
 

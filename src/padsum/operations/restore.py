@@ -165,8 +165,8 @@ async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allo
         raise BackupError(damage)
     if not (jobs := await list_damaged_jobs(backup, store.damaged_blobs.values())):
         advice = (
-            "No current job's last model needs them. Unless they belong to an earlier job, `padsum backup` fails until "
-            "they are copied from elsewhere or pruned"
+            "No current job's last model needs them. Unless their job is stopped or is an earlier one that has "
+            "finished, `padsum backup` exits with 1 until they are copied from elsewhere or pruned"
         )
     else:
         outcomes = [await _describe_damaged_job(backup, store, job) for job in jobs]

@@ -396,6 +396,11 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """An unknown job has no status."""
         return self.jobs.get(job_id, _NO_JOB)
 
+    def is_job_discontinued(self, job_id: str) -> bool:
+        """Return whether the job is stopped, or has finished and is not the latest. Nothing waits for its blobs."""
+        job = self.jobs.get(job_id)
+        return job is None or job.status == "stopped" or (job.is_finished and job_id != self.latest_job_id)
+
     @property
     def closed_entries(self) -> tuple[Entry, ...]:
         return tuple(entry for job in self.jobs.values() for entry in job.closed_entries)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.model_loading import list_missing_models
 from padsum.coordinator.monitoring.findings import JobFindings, LeaderFindings
 from padsum.coordinator.monitoring.hospitals import describe_hospitals, merge_hospitals
 from padsum.coordinator.monitoring.jobs import add_progress, build_report, choose_default_job, describe_job
@@ -141,8 +142,10 @@ class StatusBuilder:
             item.hospital_id for job in jobs for item in job.status.hospitals
         }
         other_hospitals = describe_hospitals(leader, None, other_ids, now)
+        models = list_missing_models(leader.state, term.load_errors)
+        models = [text for text in models if text != self._replica.model_problem]
         return LeaderFindings(
-            term.key_relay.get_problems(), self._get_links(leader, now).summary, jobs, other_hospitals
+            term.key_relay.get_problems(), self._get_links(leader, now).summary, jobs, other_hospitals, models
         )
 
     def _examine_job(self, leader: Leader, view: FederationStatus, now: float) -> JobFindings:

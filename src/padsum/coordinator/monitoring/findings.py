@@ -30,9 +30,13 @@ class JobFindings:
 
 @dataclass(frozen=True)
 class LeaderFindings:
-    """`jobs` has the active jobs, or else the latest one. `other_hospitals` are in none of their cohorts."""
+    """`jobs` has the active jobs, or else the latest one. `other_hospitals` are in none of their cohorts.
+
+    `missing_models` describes each lost model that does not stop the whole federation.
+    """
 
     key_source_problems: Sequence[KeySourceProblem] = ()
     links: LinkSummary = field(default_factory=LinkSummary)
     jobs: Sequence[JobFindings] = ()
     other_hospitals: Sequence[HospitalStatus] = ()
+    missing_models: Sequence[str] = ()
