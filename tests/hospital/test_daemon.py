@@ -12,6 +12,7 @@ from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
 from padsum.hospital.site import Site
+from padsum.operations.site import change_settings
 from padsum.protocol.hospital.effects import Send, VoidPads
 from padsum.protocol.hospital.machine import Hospital
 from padsum.protocol.messages import Beacon, decode_hospital_message, encode_message
@@ -70,6 +71,7 @@ async def wait_forever(*_):
 async def peer(config, monkeypatch):
     """Yield the peer of a running daemon, which carries out `peer.effects` at its next poll."""
     peer, poll = Peer(), Hospital.poll
+    change_settings(config.bundle_directory, trainers=(MODEL.job.trainer,))
 
     def poll_with_effects(hospital):
         effects, peer.effects = peer.effects, []
@@ -111,6 +113,24 @@ async def test_decision_stops_a_masked_update(config, peer, monkeypatch, decisio
     peer.effects = [Send(UPLOAD, 0, model=MODEL)]
     assert await peer.wait_for_outcome() is expected_type
     assert len(list(iterate_records(config.data_directory))) == (phase != "before the record")
+
+
+@pytest.mark.parametrize("phase", [phase for phase, _ in PHASES])
+@pytest.mark.parametrize(("is_release", "expected_type"), [(True, Decline), (False, Upload)])
+async def test_refusal_of_the_statistic_stops_only_its_upload(
+    config, peer, monkeypatch, phase, is_release, expected_type
+):
+    run_at_phase(phase, peer, monkeypatch, lambda: record_decision(config, "refused", MODEL.statistic_key))
+    peer.effects = [Send(UPLOAD, 0, model=MODEL, is_release=is_release)]
+    assert await peer.wait_for_outcome() is expected_type
+
+
+@pytest.mark.parametrize("settings", [{"trainers": ()}, {"min_cohort_size": 13}])
+@pytest.mark.parametrize(("phase", "expected_type"), PHASES)
+async def test_stricter_setting_stops_a_masked_update(config, peer, monkeypatch, settings, phase, expected_type):
+    run_at_phase(phase, peer, monkeypatch, lambda: change_settings(config.bundle_directory, **settings))
+    peer.effects = [Send(UPLOAD, 0, model=MODEL)]
+    assert await peer.wait_for_outcome() is expected_type
 
 
 @pytest.mark.parametrize(("decision", "expected_type"), [("paused", Response), ("left", Decline)])

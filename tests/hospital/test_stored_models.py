@@ -34,7 +34,7 @@ from padsum.protocol.roster import Roster
 from tests.support.learning import advance_model, build_job
 from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.read_errors import fail_reads
-from tests.support.sites import iterate_bit_flips
+from tests.support.sites import iterate_bit_flips, record_decision
 from tests.support.waiting import wait_until_async
 
 SIGNER = create_operator_signer()
@@ -174,18 +174,38 @@ async def test_flipped_bit_changes_no_stored_job(config):
     )
 
 
-async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining(config):
+async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining_and_approving(config):
     async with run_site(config, create_job(1)) as site:
         set_state(config, "left")
         site.consent.reload_changed_files()
         replace_job(site, model := create_job(2))
-        await asyncio.to_thread(decide_job, config, None)
+        job = await asyncio.to_thread(decide_job, config, None)
         assert (await read_progress(config)).job.name == "job1"
         set_state(config, "active", rejoins=True)
         site.consent.reload_changed_files()
         assert site.get_abstention(model) == "refused"
         site.observe_model(model, ACCEPTANCE)
+        await asyncio.to_thread(decide_job, config, job.approval_code)
+        assert model.job_id not in list_model_paths(config.data_directory)
+        site.observe_model(model, ACCEPTANCE)
         assert (await read_progress(config)).job.name == "job2"
+
+
+async def test_site_keeps_the_last_model_of_the_revision_that_it_has_approved(config):
+    change_settings(config.bundle_directory, require_approval=True)
+    async with run_site(config, model := create_job(1)) as site:
+        await asyncio.to_thread(decide_job, config, (await asyncio.to_thread(read_job, config)).approval_code)
+        site.observe_model(model := advance_model(model), ACCEPTANCE)
+        changed = model.update_job(sign_update(model.progress, build_job(name="job1", bits=4), SIGNER))
+        site.observe_model(advance_model(changed), ACCEPTANCE)
+    assert read_model(list_model_paths(config.data_directory)[model.job_id]) == model.serialize()
+
+
+async def test_refusal_between_the_arrival_of_a_model_and_its_write_discards_it(config):
+    async with run_site(config) as site:
+        site.observe_model(model := create_job(1), ACCEPTANCE)
+        record_decision(config, "refused", model.job_id)
+    assert not list_model_paths(config.data_directory)
 
 
 def create_versions(first_model):

@@ -52,7 +52,7 @@ class Encoder(learning.Contributor):
 class Host:
     """`abstentions` is by job ID, or None for all jobs. `refusals` is by job ID."""
 
-    import_id = ""
+    import_id, restrictions = "", b""
 
     def __init__(self, script, encoder):
         self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
@@ -75,6 +75,12 @@ class Host:
 
     def synchronize_costs(self, job_costs):
         self.job_costs = dict(job_costs)
+
+    def encode_restrictions(self):
+        return self.restrictions
+
+    def adopt_restrictions(self, content):
+        self.restrictions = content
 
     def build_budget_report(self):
         return messages.BudgetReport(1.0)

@@ -12,12 +12,14 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from msgspec.structs import replace
 
 from padsum import storage
 from padsum.config.site import DECISIONS_FILE_NAME, Consent, Decisions, JobDecision
 from padsum.hospital.consent import compute_approval_code
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import open_learning_site
+from padsum.hospital.restrictions import date_state
 from padsum.hospital.site import Site
 from padsum.learning.contributor import Contributor
 from padsum.learning.quantizer import Quantizer
@@ -47,24 +49,28 @@ class Administrator:
 
     def __init__(self, generator, requires_approval):
         self.bundle_disk = Disk(generator)
-        self._requires_approval, self._state, self._decisions = requires_approval, "active", {}
+        self._requires_approval, self._consent = requires_approval, Consent()
         self._write_decisions()
 
     def permits_upload(self, job_id):
-        decision = self._decisions.get(job_id)
-        return self._state == "active" and (decision.is_approved if decision else not self._requires_approval)
+        decision = self._consent.find_decision(job_id)
+        return self._consent.state == "active" and (decision.is_approved if decision else not self._requires_approval)
 
     def set_state(self, state):
-        self._state = state
+        self._consent = date_state(replace(self._consent, state=state), self._get_next_time())
         self._write_decisions()
 
     def decide_job(self, progress, is_approved):
         code = compute_approval_code(progress.signed_job.content)
-        self._decisions[progress.job_id] = JobDecision(progress.job_id, code, is_approved, 0.0, {})
+        decision = JobDecision(progress.job_id, code, is_approved, self._get_next_time(), {})
+        self._consent = replace(self._consent, decisions=(*self._consent.decisions, decision))
         self._write_decisions()
 
+    def _get_next_time(self):
+        return len(self._consent.decisions) + 1.0
+
     def _write_decisions(self):
-        decisions = Decisions(Consent(self._state, tuple(self._decisions.values())), self._requires_approval)
+        decisions = Decisions(self._consent, self._requires_approval)
         self.bundle_disk.files[f"bundle/{DECISIONS_FILE_NAME}"] = storage.encode_with_checksum(decisions, msgspec.json)
 
 
@@ -101,6 +107,7 @@ async def run_site(simulation, config, *, observer, environment):
     """Run a hospital as a deployment does, instead of with the doubles of `environment`."""
     process = simulation.timeline.process
     config.learning, config.bundle_directory = simulation.learning_settings, BundlePath(process, "bundle")
+    config.federation_key = bytes(32)
     config.load_authority_certificate = lambda: AUTHORITY_CERTIFICATE
 
     def create_learning_site(*arguments):

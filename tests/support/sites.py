@@ -5,19 +5,25 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from padsum.config.site import JobDecision
+from padsum.learning.job import JobSpec
 from padsum.operations.site import set_state, write_consent
 from padsum.operations.transaction import open_transaction
 
 # As much of a model as a decision depends on.
-MODEL = SimpleNamespace(job_id="first", progress=SimpleNamespace(revision=0, signed_job=None))
+MODEL = SimpleNamespace(
+    job_id="first",
+    job=JobSpec(backbone="none", trainer="plugin:create"),
+    statistic_key="backbone/1",
+    progress=SimpleNamespace(revision=0, signed_job=None),
+)
 
 
-def record_decision(config, decision):
-    """`decision` is a state, or "refused" for the job of MODEL."""
+def record_decision(config, decision, subject=MODEL.job_id):
+    """`decision` is a state, or "refused" for `subject`, which is a job's ID or a statistic's key."""
     if decision != "refused":
         set_state(config, decision)
         return
-    refusal = JobDecision(MODEL.job_id, "", False, 0.0, {})
+    refusal = JobDecision(subject, "", False, 0.0, {})
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(transaction, config.bundle_directory, lambda old: replace(old, decisions=(refusal,)))
 

@@ -79,7 +79,10 @@ def _check_dataset_names(names: Iterable[str]) -> None:
 
 
 class JobDecision(msgspec.Struct, frozen=True):
-    """`job` has the settings as they were shown, in the format of the release that has recorded them."""
+    """`job` has the settings as they were shown, in the format of the release that has recorded them.
+
+    `job_id` may also be the key of a feature statistic, or a subject that `hospital.restrictions` defines.
+    """
 
     job_id: str
     approval_code: str

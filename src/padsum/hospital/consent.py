@@ -1,14 +1,14 @@
-"""Applies the administrator's decisions. They come from files in the bundle, which no message can change."""
+"""Applies the administrator's decisions. They come from files in the bundle, and no message can permit more."""
 
 import hashlib
 import logging
+from collections.abc import Iterable
 from functools import lru_cache
-from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from padsum.config.nodes import CONFIG_FILE_NAME
+from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
 from padsum.config.site import (
     DECISIONS_FILE_NAME,
     SETTINGS_FILE_NAME,
@@ -17,7 +17,16 @@ from padsum.config.site import (
     read_site_settings,
 )
 from padsum.errors import ConfigError
+from padsum.hospital.restrictions import (
+    Restriction,
+    apply_restrictions,
+    encode_copy,
+    list_copy_paths,
+    list_restrictions,
+    read_copies,
+)
 from padsum.protocol.messages import Abstention
+from padsum.storage import create_directory, read_if_exists, write_durably
 
 APPROVAL_CODE_LENGTH = 32
 CACHED_JOB_COUNT = 256
@@ -60,10 +69,13 @@ def describe_unreadable_decisions(error: Exception) -> str:
 class ConsentMonitor:
     """While `problem` says why the decisions cannot be read, the site is paused, because one may be a refusal."""
 
-    def __init__(self, bundle_directory: Path) -> None:
+    def __init__(self, config: HospitalConfig) -> None:
         self.problem = ""
         self.revision = 0  # Counts the changes of the decisions and settings.
-        self._bundle_directory = bundle_directory
+        # Replaced as a whole, because the thread that stores the copies reads it too.
+        self.restrictions = tuple(read_copies(list_copy_paths(config)))
+        self._config = config
+        self._bundle_directory = bundle_directory = config.bundle_directory
         # Each masked message checks these files several times, and joining a path costs as much as its system call.
         names = CONFIG_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME
         self._paths = {name: bundle_directory / name for name in names}
@@ -81,19 +93,40 @@ class ConsentMonitor:
             self._load_files()
         except (ConfigError, OSError) as error:
             problem = describe_unreadable_decisions(error)
-            self._consent = replace(self._consent, state="left" if self._consent.state == "left" else "paused")
+            consent = apply_restrictions(self._consent, self.restrictions)
+            self._consent = replace(consent, state="left" if consent.state == "left" else "paused")
             if problem != self.problem:
                 logger.error("%s", problem)
         self.problem = problem
         self.revision += (self._consent, self.settings) != previous
+
+    def add_restrictions(self, restrictions: Iterable[Restriction]) -> None:
+        """Take those of the log's copy."""
+        if new_items := set(restrictions).difference(self.restrictions):
+            self.restrictions, self._file_versions = (*self.restrictions, *sorted(new_items)), {}
+            self.reload_changed_files()
+
+    def store_copies(self) -> None:
+        """Bring the copies of the restrictions up to date. Raise the last OSError after all attempts."""
+        content, last_error = encode_copy(restrictions := self.restrictions), None
+        for path in list_copy_paths(self._config):
+            try:
+                if (stored := read_if_exists(path)) != content and (restrictions or stored is not None):
+                    create_directory(path.parent)
+                    write_durably(path, content)
+            except OSError as error:
+                last_error = error
+        if last_error is not None:
+            raise last_error
 
     def get_abstention(self, job_id: str | None = None, approval_code: str = "") -> Abstention | None:
         return find_abstention(self._consent, self.settings.require_approval, job_id, approval_code)
 
     def approves_statistic(self, key: str) -> bool:
         """The whole roster and every later job get a feature statistic, so no approval of a job covers it."""
-        decision = self._consent.find_decision(key)
-        return not self.settings.require_approval if decision is None else decision.is_approved
+        if (decision := self._consent.find_decision(key)) is not None:
+            return decision.is_approved
+        return not (self.settings.require_approval or self._consent.has_unaccepted_limits)
 
     def _load_files(self) -> None:
         consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)
@@ -105,7 +138,10 @@ class ConsentMonitor:
         groups = [(CONFIG_FILE_NAME,), (DECISIONS_FILE_NAME,)]
         groups += [(SETTINGS_FILE_NAME,)] * settings.has_restrictions
         self._required_groups = [group for group in groups if names.intersection(group)]
-        self._consent, self.settings = consent, settings
+        self._consent, self.settings = apply_restrictions(consent, self.restrictions), settings
+        self.restrictions = list_restrictions(self._consent)
+        if restored := set(self.restrictions).difference(list_restrictions(consent)):
+            logger.warning("%s is an old copy; these later decisions still hold: %s", DECISIONS_FILE_NAME, restored)
 
     def _read_file_versions(self) -> dict[str, tuple[int, int, int]]:
         """Return those of the files that exist, by name."""

@@ -12,13 +12,16 @@ from padsum.config.site import SiteSettings, get_dataset_directories
 from padsum.errors import PadsumError
 from padsum.events import Observer
 from padsum.heap import prepare_heap
+from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
+from padsum.hospital.restrictions import decode_restrictions, encode_restrictions
 from padsum.hospital.site import Site
 from padsum.hospital.training import TrainingExecutor
 from padsum.learning.feature_statistic.record import StatisticRecord
+from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.readiness import round_duration
 from padsum.protocol.costs import SiteCosts
@@ -62,15 +65,17 @@ class HospitalJobs:
         self._consent_revision: int | None = None
         if site is not None:
             learning.statistics = StatisticRecord(config.bundle_directory, site.consent.approves_statistic)
+            site.check_limits = self._check_limits
             learning.budget.record_event = observer.record
             directories = get_dataset_directories(config, site.consent.settings)
             self._catalog = DatasetCatalog(learning, directories, self._handle_change)
 
     async def run(self) -> None:
-        if self._catalog is not None:
+        if self._site is not None and self._catalog is not None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._catalog.run())
                 tasks.create_task(self._store_ledger())
+                tasks.create_task(_copy_restrictions(self._site.consent))
 
     def close(self) -> None:
         self._learning.close()
@@ -112,6 +117,14 @@ class HospitalJobs:
         self._learning.budget.synchronize_costs(job_costs)
         self._request_recheck()
 
+    def encode_restrictions(self) -> bytes:
+        return b"" if self._site is None else encode_restrictions(self._site.consent.restrictions)
+
+    def adopt_restrictions(self, content: bytes) -> None:
+        if self._site is not None:
+            self._site.consent.add_restrictions(decode_restrictions(content))
+            self.reload_settings()
+
     def build_budget_report(self) -> BudgetReport:
         return self._learning.budget.build_report()
 
@@ -124,10 +137,14 @@ class HospitalJobs:
 
     def reload_settings(self) -> None:
         """Apply the administrator's latest decisions and settings."""
+        if self._site is not None:
+            self._site.consent.reload_changed_files()
+            self._apply_settings()
+
+    def _apply_settings(self) -> None:
         if self._site is None or self._catalog is None:
             return
-        (consent := self._site.consent).reload_changed_files()
-        if consent.revision != self._consent_revision:
+        if (consent := self._site.consent).revision != self._consent_revision:
             self._consent_revision, settings = consent.revision, consent.settings
             self._learning.trainers = settings.get_trainers(self._learning.settings.trainer)
             self._learning.min_cohort_size = settings.min_cohort_size
@@ -169,6 +186,10 @@ class HospitalJobs:
         dataset_problems = [] if self._catalog is None else self._catalog.list_problems()
         return dataset_problems + [runner.contributor.local_problem for runner in self._runners.values()]
 
+    def _check_limits(self, job: JobSpec) -> None:
+        self._apply_settings()
+        self._learning.check_settings(job)
+
     def _set_active(self, job_id: str, is_active: bool) -> None:
         if is_active != (job_id in self._active_ids):
             self._active_ids ^= {job_id}
@@ -203,3 +224,16 @@ class HospitalJobs:
                 except OSError as error:
                     logger.error("cannot store the privacy ledger: %s", error)
             await asyncio.sleep(LEDGER_STORE_INTERVAL_S)
+
+
+async def _copy_restrictions(consent: ConsentMonitor) -> None:
+    stored_revision, problem = None, ""
+    while True:
+        if (revision := consent.revision) != stored_revision:
+            try:
+                await asyncio.to_thread(consent.store_copies)
+                stored_revision, problem = revision, ""
+            except OSError as error:
+                if problem != (problem := str(error)):
+                    logger.error("cannot store a copy of the site's refusals: %s", problem)
+        await asyncio.sleep(LEDGER_STORE_INTERVAL_S)

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from typing import cast
 
 from padsum.clock import get_monotonic_time
-from padsum.hospital.site import Site
+from padsum.hospital.site import Item, Site
 from padsum.hospital.uplink import Uplink
 from padsum.learning.model import GlobalModel
 from padsum.protocol.hospital.effects import Send
-from padsum.protocol.round_messages import Decline, Response, Upload
+from padsum.protocol.round_messages import Decline, Response, Upload, truncate_text
 
 UNRECORDED_REASON = "cannot write the record of sent data"
 
@@ -66,10 +66,7 @@ class MaskedSender:
         self._send_decline(Decline(cast(Upload | Response, send.message).round_id, reason, is_holding))
 
     def _find_refusal(self, send: Send) -> str | None:
-        """A site that abstains still sends shares, unless it has left."""
-        if self._site is not None:
-            self._site.consent.reload_changed_files()
-            abstention = self._site.get_abstention(cast(GlobalModel | None, send.model))
-            if abstention == "left" or (abstention and isinstance(send.message, Upload)):
-                return f"this hospital sends no update: {abstention}"
+        item: Item = "share" if isinstance(send.message, Response) else "statistic" if send.is_release else "update"
+        if self._site is not None and (denial := self._site.find_denial(item, cast(GlobalModel | None, send.model))):
+            return truncate_text(f"this hospital sends no update: {denial}")
         return "a pad has expired before its message was sent" if get_monotonic_time() >= send.expires_at else None

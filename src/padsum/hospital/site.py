@@ -5,7 +5,8 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -19,7 +20,8 @@ from padsum.hospital.model_store import ModelStore
 from padsum.hospital.monitoring import serve_monitoring
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
-from padsum.learning.admission import JobVerifier, Trust
+from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
+from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.protocol.messages import Abstention, JobAccepted, JobOffer
 from padsum.storage import encode_with_checksum, write_durably
@@ -32,12 +34,17 @@ MAX_STORE_INTERVAL_S = 60.0
 LINK_TIMEOUT_S = 0.25
 STORE_TIMEOUT_S = 2.0
 
+# What a site sends, or with "model" what it stores.
+Item = Literal["share", "update", "statistic", "model"]
+
 logger = logging.getLogger(__name__)
 
 
 class Site:
     def __init__(self, config: HospitalConfig) -> None:
-        self.consent = ConsentMonitor(config.bundle_directory)
+        self.consent = ConsentMonitor(config)
+        # Raises JobRefusedError unless the site's current limits, data sets and trainers permit a job.
+        self.check_limits: Callable[[JobSpec], object] = lambda _: None
         self._config = config
         stored = read_stored_status(config)
         self.sent = SentRecorder(config.data_directory, config.hospital_id, stored.sent_bytes)
@@ -67,6 +74,26 @@ class Site:
             return self.consent.get_abstention()
         return self.consent.get_abstention(job.job_id, read_approval_code(job))
 
+    def find_denial(self, item: Item, model: GlobalModel | None = None) -> str:
+        """Return why the site must not send or store `item` of the job revision of `model` now, or an empty string.
+
+        Ask before each write. A share needs no model. A pause stops only uploads, and the limits cover no ended job.
+        """
+        self.consent.reload_changed_files()
+        abstention = self.get_abstention(model)
+        if item == "share" or model is None:
+            return abstention if abstention == "left" else ""
+        if abstention and (item, abstention) != ("model", "paused"):
+            return abstention
+        if item == "statistic" and not self.consent.approves_statistic(model.statistic_key):
+            return "the feature statistic is not approved"
+        if item != "model" or (model.job_id in self.jobs and self.jobs[model.job_id].is_unfinished):
+            try:
+                self.check_limits(model.job)
+            except JobRefusedError as error:
+                return str(error)
+        return ""
+
     def may_admit(self, job: SiteJob) -> bool:
         """Return whether `job` is signed, active and has the site's consent, which a pause does not end."""
         has_consent = self.consent.get_abstention(job.job_id, job.approval_code) in (None, "paused")
@@ -80,10 +107,10 @@ class Site:
         return self._update_job(replace(job, round_count=previous.round_count) if previous else job)
 
     def observe_model(self, model: GlobalModel, acceptance: JobAccepted) -> bool:
-        """Return whether more than the job's version has changed. A site that has left stores no further version."""
+        """Return whether more than the job's version has changed."""
         verifier = self._verifiers.setdefault(model.job_id, JobVerifier(self._trust))
         is_changed = self._update_job(describe_model(model, acceptance.status, verifier))
-        if self.jobs[model.job_id].keeps_models and self.get_abstention(None) != "left":
+        if self.jobs[model.job_id].keeps_models and not self.find_denial("model", model):
             self._unstored_models[model.job_id] = model
         return is_changed
 
@@ -111,7 +138,8 @@ class Site:
 
         async def store_files() -> None:
             self._stored_at = get_monotonic_time()
-            await asyncio.to_thread(self._write_files, describe_daemon())
+            problems = [await asyncio.to_thread(self._write_model, key) for key in self._iterate_storable_ids()]
+            await asyncio.to_thread(self._write_status, describe_daemon(), problems)
 
         async def read_status() -> DaemonStatus:
             nonlocal link_task, store_task
@@ -144,7 +172,7 @@ class Site:
                             break
         finally:
             self._metrics_port = None
-            self._write_files(describe_daemon())
+            self._write_status(describe_daemon(), list(map(self._write_model, self._iterate_storable_ids())))
 
     def _update_job(self, job: SiteJob) -> bool:
         roster_ids, signed_ids = self._trust[1].hospital_ids, job.settings.cohort_ids
@@ -179,20 +207,29 @@ class Site:
             has_unreadable_decisions=bool(self.consent.problem),
         )
 
-    def _write_files(self, status: DaemonStatus) -> None:
-        """Runs in a thread, except at shutdown."""
+    def _iterate_storable_ids(self) -> Iterator[str]:
+        """Yield each job whose unstored model may be written at that moment, and drop the others' models."""
+        for job_id in list(self._unstored_models):
+            if (model := self._unstored_models.get(job_id)) is not None and self.find_denial("model", model):
+                self._unstored_models.pop(job_id, None)
+            else:
+                yield job_id
+
+    def _write_model(self, job_id: str) -> str:
+        """Return the problem, if any. This and `_write_status` run in a thread, except at shutdown."""
         with self._store_lock:
-            problem = ""
-            for job_id in list(self._unstored_models):
-                model = self._unstored_models.pop(job_id)
+            if (model := self._unstored_models.pop(job_id, None)) is not None:
                 try:
                     self._models.write_model(model)
                 except OSError as error:
                     self._unstored_models.setdefault(job_id, model)
-                    problem = f"cannot store the model: {error.strerror}"
-                else:
-                    self._stored_round_counts[job_id] = model.progress.round_count
-            self._set_storage_problem("model", problem)
+                    return f"cannot store the model: {error.strerror}"
+                self._stored_round_counts[job_id] = model.progress.round_count
+            return ""
+
+    def _write_status(self, status: DaemonStatus, model_problems: Collection[str]) -> None:
+        with self._store_lock:
+            self._set_storage_problem("model", max(model_problems, default=""))
             status = self._complete_status(status, self._stored_round_counts)
             try:
                 content = encode_with_checksum(status, msgspec.json)

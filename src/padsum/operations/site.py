@@ -31,6 +31,13 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.hospital.consent import compute_statistic_code
 from padsum.hospital.daemon_port import find_daemon_port
+from padsum.hospital.restrictions import (
+    date_state,
+    encode_copy,
+    list_copy_paths,
+    list_restrictions,
+    restore_restrictions,
+)
 from padsum.hospital.status import (
     DaemonState,
     DaemonStatus,
@@ -109,6 +116,23 @@ def write_consent(transaction: Transaction, bundle_directory: Path, change: Call
     _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
 
 
+def _change_consent(config: HospitalConfig, change: Callable[[Consent], Consent]) -> None:
+    """Record a decision of the administrator, together with the restrictions that an old bundle lacks."""
+    consent = Consent()
+
+    def change_restored_consent(stored: Consent) -> Consent:
+        nonlocal consent
+        consent = date_state(change(date_state(restore_restrictions(config, stored), 0.0)), time.time())
+        return consent
+
+    with open_transaction(config.bundle_directory) as transaction:
+        write_consent(transaction, config.bundle_directory, change_restored_consent)
+    for path in list_copy_paths(config)[1:]:
+        # The daemon writes every copy too, and logs a failure. This covers a decision while it is stopped.
+        with contextlib.suppress(OSError, PadsumError), open_transaction(path.parent) as transaction:
+            transaction.write_file(path, encode_copy(list_restrictions(consent)))
+
+
 def pin_decisions(bundle_directory: Path) -> None:
     """Give the decisions of an earlier release, and an edited `require_approval`, their checksummed copy."""
     has_earlier_file = path_exists(earlier_path := bundle_directory / CONSENT_FILE_NAME)
@@ -137,8 +161,7 @@ def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"]
             raise ConfigError(f"{config.name} has left; `padsum site resume --rejoin` undoes that")
         return replace(consent, state=state, paused_job_ids=() if state == "active" else consent.paused_job_ids)
 
-    with open_transaction(config.bundle_directory) as transaction:
-        write_consent(transaction, config.bundle_directory, change_state)
+    _change_consent(config, change_state)
 
 
 def pause_job(config: HospitalConfig, job_reference: str, *, is_paused: bool) -> SiteJob:
@@ -153,8 +176,7 @@ def pause_job(config: HospitalConfig, job_reference: str, *, is_paused: bool) ->
         other_ids = tuple(job_id for job_id in consent.paused_job_ids if job_id != job.job_id)
         return replace(consent, paused_job_ids=other_ids + (job.job_id,) * is_paused)
 
-    with open_transaction(config.bundle_directory) as transaction:
-        write_consent(transaction, config.bundle_directory, change_pauses)
+    _change_consent(config, change_pauses)
     return job
 
 
@@ -233,7 +255,4 @@ def decide_statistic(config: HospitalConfig, approval_code: str | None, job_refe
 
 
 def _add_decision(config: HospitalConfig, decision: JobDecision) -> None:
-    with open_transaction(config.bundle_directory) as transaction:
-        write_consent(
-            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
-        )
+    _change_consent(config, lambda old: replace(old, decisions=(*old.decisions, decision)))

@@ -11,6 +11,7 @@ from padsum.config.site import read_consent
 from padsum.coordinator.requests import JobInfo, ListedStatus, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.model_store import get_arrival_time, list_model_paths, list_replaced_paths, read_model
+from padsum.hospital.restrictions import restore_restrictions
 from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
@@ -45,7 +46,7 @@ def _number_jobs(paths: list[Path]) -> dict[int, Path]:
 
 def _has_left(config: HospitalConfig) -> bool:
     with contextlib.suppress(ConfigError):
-        return read_consent(config.bundle_directory).state == "left"
+        return restore_restrictions(config, read_consent(config.bundle_directory)).state == "left"
     return False
 
 

@@ -16,6 +16,7 @@ from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
+from padsum.protocol.restrictions import SignedRestrictions
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import (
     Abandon,
@@ -254,6 +255,8 @@ class SessionAccepted(BaseMessage, frozen=True):
     # The rounds of this term that have listed the hospital as a contributor.
     planned_draws: DrawSummary = msgspec.field(default_factory=DrawSummary)
     has_all_costs: bool = True
+    # Those of the hospital's last SiteStatus, to this leader or an earlier one.
+    restrictions: SignedRestrictions | msgspec.UnsetType = msgspec.UNSET
 
 
 class JobAccepted(BaseMessage, frozen=True):
@@ -333,6 +336,7 @@ class SiteStatus(BaseMessage, frozen=True):
 
     abstention: Abstention | None = None
     budget: BudgetReport = BudgetReport()
+    restrictions: SignedRestrictions | msgspec.UnsetType = msgspec.UNSET
 
 
 class Status(BaseMessage, frozen=True):

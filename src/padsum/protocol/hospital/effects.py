@@ -34,7 +34,8 @@ class Send:
     """Send to `coordinator_id`, or by default to the leader.
 
     No byte may leave from `expires_at` on, when the first pad in the message expires. An Upload has the `model` for
-    whose job it was masked. Only messages with the same `job_id` must stay in order.
+    whose job it was masked, and with `is_release` it is part of the feature statistic. Only messages with the same
+    `job_id` must stay in order.
     """
 
     message: HospitalMessage
@@ -42,6 +43,7 @@ class Send:
     expires_at: float = math.inf
     model: Model | None = None
     job_id: str = ""
+    is_release: bool = False
 
 
 @dataclass(frozen=True)

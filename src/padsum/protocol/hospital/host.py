@@ -29,4 +29,10 @@ class JobHost(Protocol):
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         """Take the record of all of the log's jobs, which includes the uploads of this hospital's other processes."""
 
+    def encode_restrictions(self) -> bytes:
+        """Return the administrator's refusals for the log's copy, or no bytes if there are none."""
+
+    def adopt_restrictions(self, content: bytes) -> None:
+        """Take an earlier result of `encode_restrictions`, which an old disk may have lost."""
+
     def build_budget_report(self) -> BudgetReport: ...

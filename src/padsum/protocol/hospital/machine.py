@@ -8,6 +8,7 @@ offered job has a JobParticipant, which is polled only after an input of its own
 A job's large arithmetic suspends that job alone; see `inputs`.
 """
 
+import contextlib
 import itertools
 import math
 import statistics
@@ -77,6 +78,7 @@ from padsum.protocol.messages import (
     Witness,
     compute_costs_digest,
 )
+from padsum.protocol.restrictions import RESTRICTIONS_CLUSTER_VERSION, SignedRestrictions
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.protocol.round_messages import (
     Abandon,
@@ -90,7 +92,7 @@ from padsum.protocol.round_messages import (
     Upload,
     truncate_text,
 )
-from padsum.protocol.signing import Signer
+from padsum.protocol.signing import Signer, verify_signature
 from padsum.protocol.stock_reports import build_stock_report
 from padsum.scheduling.stock import LinkStock
 
@@ -413,6 +415,12 @@ class Hospital:
             self._adopt_roster(acceptance.signed_roster)
         if acceptance.roster_version is not None and acceptance.roster_version < self.roster.version:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.session.leader_id))
+        if signed := acceptance.restrictions:
+            # A copy under a replaced key is ignored like a forged one, and the next SiteStatus replaces it.
+            with contextlib.suppress(ProtocolError):
+                public_key = self._identity.signer.public_key
+                verify_signature(public_key, "restrictions", signed.content, signed.signature, "this hospital")
+                self._host.adopt_restrictions(signed.content)
         self._durable.check_log(acceptance.version_position)
         self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
         self._job_costs = ({} if acceptance.has_all_costs else self._job_costs) | acceptance.job_costs
@@ -603,6 +611,11 @@ class Hospital:
 
     def _report_site(self) -> None:
         status = SiteStatus(self._host.get_abstention(None), self._host.build_budget_report())
+        if self.roster.cluster_version >= RESTRICTIONS_CLUSTER_VERSION and (
+            content := self._host.encode_restrictions()
+        ):
+            signed = SignedRestrictions(content, self._identity.signer.sign("restrictions", content))
+            status = structs.replace(status, restrictions=signed)
         if status != self._sent_status:
             self._sent_status = status
             self._effects.append(Send(status))

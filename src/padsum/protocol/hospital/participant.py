@@ -101,6 +101,9 @@ class JobParticipant:
         if self.model is not None and self.offer is not None and self.offer.final_version is not None:
             # The site stores its own copy. An extension of the job would come with a whole model anyway.
             self.versions.model, self.updates, self.computation = None, self._host.create_updates(self.job_id), None
+        if refusal.abstention not in (None, "paused"):
+            # The site may not have stored the last model that it has accepted, so after an approval it asks again.
+            self.acceptance = None
         if refusal == subscription.refusal:
             return []
         subscription.end(refusal)

@@ -178,7 +178,7 @@ class HospitalRound:
         return [
             RecordUpdate(self.round_id, vector),
             RecordEvent(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at, expires_at)),
-            Send(upload, expires_at=expires_at, model=model),
+            Send(upload, expires_at=expires_at, model=model, is_release=bool(self.plan.site_count)),
         ]
 
     def handle_manifests(self, message: Manifests) -> list[Effect]:

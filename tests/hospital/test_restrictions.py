@@ -1,0 +1,137 @@
+"""An old copy of the bundle forgets no refusal, pause or departure, and keeps none that was undone."""
+
+import shutil
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.config.site import DECISIONS_FILE_NAME, DECISIONS_MARKER_NAME, Consent
+from padsum.errors import ConfigError
+from padsum.hospital.restrictions import Restriction, decode_restrictions, encode_restrictions, list_copy_paths
+from padsum.hospital.site import Site
+from padsum.operations import site as commands
+from padsum.operations.transaction import open_transaction
+from padsum.protocol.restrictions import MAX_RESTRICTION_BYTES
+from tests.support.sites import MODEL
+
+JOB = mock.Mock(job_id=MODEL.job_id, approval_code="", settings=MODEL.job, statistic_key=MODEL.statistic_key)
+# The decision, the command that undoes it, and the reason for which the site then sends no statistic.
+DECISIONS = {
+    "refuse": (
+        lambda config: commands.decide_job(config, None),
+        lambda config: commands.decide_job(config, ""),
+        "refused",
+    ),
+    "refuse_statistic": (
+        lambda config: commands.decide_statistic(config, None),
+        lambda config: commands.decide_statistic(config, ""),
+        "the feature statistic is not approved",
+    ),
+    "pause_job": (
+        lambda config: commands.pause_job(config, "1", is_paused=True),
+        lambda config: commands.pause_job(config, "1", is_paused=False),
+        "paused",
+    ),
+    "pause": (
+        lambda config: commands.set_state(config, "paused"),
+        lambda config: commands.set_state(config, "active"),
+        "paused",
+    ),
+    "leave": (
+        lambda config: commands.set_state(config, "left"),
+        lambda config: commands.set_state(config, "active", rejoins=True),
+        "left",
+    ),
+}
+
+
+@pytest.fixture
+def config(config, tmp_path, monkeypatch):
+    """The site's data set is outside its bundle."""
+    (tmp_path / "dataset/ledgers").mkdir(parents=True)
+    for name in ("read_job", "_select_by_code"):
+        monkeypatch.setattr(commands, name, lambda *_: JOB)
+    return replace(config, learning=replace(config.learning, data=tmp_path / "dataset"))
+
+
+def restore_first_bundle(config):
+    for name in (DECISIONS_FILE_NAME, DECISIONS_MARKER_NAME):
+        (config.bundle_directory / name).unlink()
+    shutil.rmtree(config.data_directory, ignore_errors=True)
+
+
+def find_denial(config):
+    return Site(config).find_denial("statistic", MODEL)
+
+
+@pytest.mark.parametrize("name", DECISIONS)
+def test_data_set_keeps_a_decision_until_the_administrator_undoes_it(config, name):
+    decide, undo, expected_denial = DECISIONS[name]
+    decide(config)
+    stale_copy = (path := list_copy_paths(config)[1]).read_bytes()
+    restore_first_bundle(config)
+    assert find_denial(config) == expected_denial
+    undo(config)
+    assert not find_denial(config)
+    path.write_bytes(stale_copy)
+    assert not find_denial(config)
+    undo(config)
+    restore_first_bundle(config)
+    assert not find_denial(config)
+
+
+@pytest.mark.parametrize("name", DECISIONS)
+def test_log_keeps_a_decision_that_the_bundle_and_the_data_set_have_lost(config, name):
+    decide, _, expected_denial = DECISIONS[name]
+    decide(config)
+    content = encode_restrictions(Site(config).consent.restrictions)
+    restore_first_bundle(config)
+    list_copy_paths(config)[1].unlink()
+    site = Site(config)
+    assert not site.find_denial("statistic", MODEL)
+    site.consent.add_restrictions(decode_restrictions(content))
+    assert site.find_denial("statistic", MODEL) == expected_denial
+    site.consent.store_copies()
+    assert find_denial(config) == expected_denial
+
+
+def test_site_that_has_left_needs_to_rejoin_also_with_an_old_bundle(config):
+    commands.set_state(config, "left")
+    restore_first_bundle(config)
+    assert commands.read_site_status(config).abstention == "left"
+    with pytest.raises(ConfigError, match="has left"):
+        commands.set_state(config, "active")
+
+
+def test_running_site_keeps_a_refusal_that_its_files_lose(config):
+    commands.set_state(config, "active")
+    content = (path := config.bundle_directory / DECISIONS_FILE_NAME).read_bytes()
+    commands.decide_job(config, None)
+    site = Site(config)
+    path.write_bytes(content)
+    assert site.find_denial("update", MODEL) == "refused"
+
+
+def test_undated_departure_of_the_previous_release_is_copied(config):
+    with open_transaction(config.bundle_directory) as transaction:
+        commands.write_consent(transaction, config.bundle_directory, lambda _: Consent("left"))
+    Site(config).consent.store_copies()
+    restore_first_bundle(config)
+    assert find_denial(config) == "left"
+    commands.set_state(config, "active", rejoins=True)
+    assert not find_denial(config)
+
+
+def test_statistic_needs_an_approval_while_the_limits_are_not_accepted(config):
+    with open_transaction(config.bundle_directory) as transaction:
+        commands.write_consent(transaction, config.bundle_directory, lambda _: Consent(has_unaccepted_limits=True))
+    commands.decide_job(config, "")
+    assert find_denial(config) == "the feature statistic is not approved"
+
+
+def test_full_copy_in_the_log_omits_only_the_oldest_jobs():
+    kept = [Restriction(0.0, "state", "left"), Restriction(0.0, MODEL.statistic_key, "refused")]
+    jobs = [Restriction(float(index), f"{index:016x}", "refused") for index in range(2000)]
+    assert len(content := encode_restrictions(kept + jobs)) <= MAX_RESTRICTION_BYTES
+    assert set(decode_restrictions(content)) >= {*kept, *jobs[-700:]}
