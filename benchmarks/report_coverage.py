@@ -14,8 +14,8 @@ from scipy import special
 
 from benchmarks.cohorts import build_job, create_cohort
 from padsum.datasets.partition import partition_dataset
-from padsum.learning.calibration import LabelCalibration, calibrate_logits, convert_to_logits
-from padsum.learning.evaluation import compute_exact_auc, compute_logits
+from padsum.learning.calibration import LabelCalibration, calibrate_logits
+from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.final.metrics import Estimate
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
@@ -100,17 +100,13 @@ def measure_job(case: Case, seed: int) -> list[LabelOutcome]:
     stated = dict(zip(job.labels, prevalences.tolist(), strict=True))
     weights = get_tested_weights(last_round.model).assume_prevalence(stated)
     population = cohort.draw_examples(case.population_count, generator)
-    scores = BuiltinHead(job).predict(weights.parameters, population.features)
+    logits = BuiltinHead(job).compute_logits(weights.parameters, population.features).astype(np.float64)
     aucs = [
-        compute_exact_auc(item, population.labels)
-        for item in (scores, calibrate_logits(convert_to_logits(scores), weights.calibration))
+        compute_exact_auc(item, population.labels) for item in (logits, calibrate_logits(logits, weights.calibration))
     ]
     outcomes = []
     for index, metrics in enumerate(compute_test_metrics(last_round.model.progress, stated).values()):
-        calibration, column = (
-            weights.calibration[index],
-            (compute_logits(scores[:, index]), population.labels[:, index]),
-        )
+        calibration, column = weights.calibration[index], (logits[:, index], population.labels[:, index])
         true_values = compute_true_values(*column, calibration or LabelCalibration(1, 0, (0, 0)), prevalences[index])
         figures = {name: (value, metrics and metrics.estimates.get(name)) for name, value in true_values.items()}
         auc_loss = (aucs[0][index] or 0) - (aucs[1][index] or 0)

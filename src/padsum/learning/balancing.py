@@ -12,7 +12,6 @@ from typing import Final, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.learning.evaluation import compute_logits
 from padsum.learning.final import statistic, subgroups
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.hospital_bound import compute_patient_weight
@@ -29,7 +28,7 @@ _TEST_JITTER: Final = (
 
 
 class _ClassScores:
-    """The ascending scores of one class, and their weights."""
+    """The ascending logits of one class, and their weights."""
 
     def __init__(self, scores: Values, row_weights: NDArray[np.floating]) -> None:
         order = np.argsort(scores)
@@ -44,7 +43,7 @@ class _ClassScores:
 
     def compute_curve(self, thresholds: Values) -> Values:
         """Return the share of the class whose logit is below each of `thresholds`."""
-        return np.asarray(self._cumulative_shares[np.searchsorted(compute_logits(self.scores), thresholds)])
+        return np.asarray(self._cumulative_shares[np.searchsorted(self.scores, thresholds)])
 
 
 class _BalancedLabel:
@@ -77,7 +76,7 @@ def build_final_values(
     max_weight: float,
     thresholds: Values,
 ) -> Values:
-    """Return the vector of a FinalSum. Its norm is at most `max_weight`. `thresholds` has a row of logits per label."""
+    """Return the vector of a FinalSum. Its norm is at most `max_weight`. `scores` and `thresholds` are logits."""
     rows = _build_curve_rows(scores, labels, row_weights, max_weight, thresholds)
     return (rows * statistic.COLUMN_WEIGHTS).ravel() / math.sqrt(len(rows))
 

@@ -18,7 +18,7 @@ class LabelCalibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """probability = sigmoid(`scale` * logit + `offset`), where the share `prevalence` of the patients is positive.
 
     `thresholds` are uncalibrated logits. On the validation split, the first has a likelihood ratio of 1, and the second
-    a sensitivity of 0.9, or equals the first if that has more. A file of padsum 0.2.0 has no `prevalence`.
+    a sensitivity of at least 0.9, within the noise. A file of padsum 0.2.0 has no `prevalence`.
     """
 
     scale: float
@@ -52,7 +52,7 @@ NO_CALIBRATION: Final = LabelCalibration(1.0, 0.0, (0.0, 0.0))
 
 
 def convert_to_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:
-    """Unlike `evaluation.compute_logits`, this keeps all distinct probabilities distinct."""
+    """Return finite logits, which are distinct for all distinct probabilities."""
     clipped = np.clip(scores.astype(np.float64), np.finfo(np.float64).tiny, None)
     return np.asarray(np.log(clipped) - np.log(np.maximum(1 - clipped, 2.0**-54)))
 

@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 MIN_WEIGHT: Final = 0.25
 MIN_WEIGHT_DEVIATIONS: Final = 4
 MAX_STANDARD_ERROR: Final = 0.1  # Above it, an interval of two standard errors covers most of the range from 0.5 to 1.
-MAX_LOGIT: Final = 30.0  # A float64 probability does not resolve larger ones.
 # A hospital's vote is +-VOTE_SIZE, so one patient moves it by at most twice that. The other values get the rest.
 VOTE_SIZE: Final = 0.25
 VOTED_VALUE_SCALE: Final = math.sqrt(1 - 4 * VOTE_SIZE * VOTE_SIZE)
@@ -100,12 +99,6 @@ def _compute_label_result(weight: float, excess: float, deviation: float) -> Lab
         return LabelResult(None, 0.0, weight, weight)
     ratio = min(max(excess / weight, -1.0), 1.0)
     return LabelResult((1 + ratio) / 2, deviation * math.sqrt(1 + ratio * ratio) / (2 * weight), weight, weight)
-
-
-def compute_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:
-    probabilities = np.clip(scores.astype(np.float64), 1e-15, 1 - 1e-15)
-    logits: NDArray[np.float64] = np.clip(np.log(probabilities) - np.log1p(-probabilities), -MAX_LOGIT, MAX_LOGIT)
-    return logits
 
 
 def compute_vote(scores: NDArray[np.floating], best_scores: NDArray[np.floating], labels: NDArray[np.int8]) -> float:

@@ -21,7 +21,7 @@ from padsum.learning.feature_statistic.values import compute_statistic_values, l
 from padsum.learning.final import statistic, subgroups
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
-from padsum.learning.patient_scores import predict_scores
+from padsum.learning.patient_scores import predict_logits
 from padsum.learning.plugins import failures
 from padsum.learning.privacy.class_contrast import compute_row_factors, sum_class_contrasts
 from padsum.learning.privacy.hospital_bound import (
@@ -216,14 +216,14 @@ def _compute_centering_values(
 def _evaluate_parameters(
     model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, max_weight: float
 ) -> NDArray[np.float64]:
-    scores = predict_scores(model.job, model.parameters, examples, trainer)
+    scores = predict_logits(model.job, model.parameters, examples, trainer)
     values = build_evaluation_values(scores, examples.labels, weights, max_weight)
     if not model.progress.has_votes:
         return values
     vote = 0.0
     if model.best_parameters is not None:
         vote = compute_vote(
-            scores, predict_scores(model.job, model.best_parameters, examples, trainer), examples.labels
+            scores, predict_logits(model.job, model.best_parameters, examples, trainer), examples.labels
         )
     return np.append(values * VOTED_VALUE_SCALE, vote)
 
@@ -234,13 +234,14 @@ def _compute_final_values(
     job, progress, final = model.job, model.progress, model.progress.final_evaluation
     if not (parts := _select_read_splits(model, dataset)):
         return _create_zeros(model)
-    scores = np.concatenate([predict_scores(job, _get_final_parameters(model), part, trainer) for part in parts])
+    scores = np.concatenate([predict_logits(job, _get_final_parameters(model), part, trainer) for part in parts])
     labels = np.concatenate([part.labels for part in parts])
     if job.bounds_hospital_statistics:
         return bounded_statistics.build_auc_values(scores, labels)
     weights = np.concatenate([compute_row_weights(part)[0] for part in parts])
     max_weight = get_max_label_weight(job, progress.kind, hospital_count)
-    thresholds, calibration = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(job.labels), 1)), job.given_calibration
+    thresholds = np.tile(statistic.get_calibration_thresholds(progress.format_version), (len(job.labels), 1))
+    calibration = job.given_calibration
     if progress.kind == "test" and final is not None:
         from padsum.learning.final import fitting  # SciPy would slow every hospital's start.
 
@@ -272,7 +273,7 @@ def _get_final_parameters(model: GlobalModel) -> FloatArray:
 
 def _compute_bounded_vote(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.float64]:
     def predict(parameters: FloatArray) -> NDArray[np.float64]:
-        return predict_scores(model.job, parameters, examples, trainer)
+        return predict_logits(model.job, parameters, examples, trainer)
 
     if model.best_parameters is None:
         return np.zeros(1)

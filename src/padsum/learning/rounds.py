@@ -143,6 +143,8 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
         values, deviation = values / subgroups.PART_SCALE, deviation / subgroups.PART_SCALE
     data = values.astype("<f4").tobytes()
     final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation, subgroups=subgroup_sum)
+    if base.format_version >= 7:
+        final_sum = replace(final_sum, model_format=7)
     if base.job.bounds_hospital_statistics:
         final_sum = replace(final_sum, is_auc_only=True, weight=bounded_statistics.get_split_weight(base.job, "test"))
     if base.kind == "test" and base.job.rounds == 1:

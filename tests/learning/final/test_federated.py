@@ -6,7 +6,7 @@ from benchmarks.report_coverage import Case, compute_true_values, measure_job, s
 from padsum.learning.balancing import build_final_values
 from padsum.learning.final.federated import compute_federated_metrics
 from padsum.learning.final.fitting import choose_test_thresholds, fit_calibration
-from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, FinalEvaluation, FinalSum
+from padsum.learning.final.statistic import FinalEvaluation, FinalSum, get_calibration_thresholds
 from tests.support.learning import seed_noise
 
 
@@ -22,11 +22,11 @@ def draw_final_evaluation(generator, sizes, prevalence, *distribution, noise_sca
         total = 0
         for size, factor in zip(sizes, np.resize([0.7, 1.3], len(sizes)), strict=True):
             logits, labels = draw_patients(generator, size, prevalence * factor, *distribution)
-            total += build_final_values(expit(logits), labels, np.ones(size), max_weight, thresholds)
+            total += build_final_values(logits, labels, np.ones(size), max_weight, thresholds)
         values = generator.normal(total, deviation * noise_scale).astype("<f4").tobytes()
-        return FinalSum(1, len(sizes), values, deviation * noise_scale, is_balanced=True)
+        return FinalSum(1, len(sizes), values, deviation * noise_scale, model_format=7)
 
-    validation = draw_sum(CALIBRATION_THRESHOLDS[None], 4, 1.35)
+    validation = draw_sum(get_calibration_thresholds(7)[None], 4, 1.35)
     return FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation), 8, 0.95))
 
 
@@ -130,10 +130,10 @@ def test_auprc_holds_for_scores_that_saturate():
     logits = 3 * np.tanh(logits - 1.3)
 
     def build_sum(thresholds):
-        values = 120 * build_final_values(expit(logits), labels, np.ones(len(labels)), 3, thresholds)
-        return FinalSum(1, 120, values.astype("<f4").tobytes(), 0.9)
+        values = 120 * build_final_values(logits, labels, np.ones(len(labels)), 3, thresholds)
+        return FinalSum(1, 120, values.astype("<f4").tobytes(), 0.9, model_format=7)
 
-    validation = build_sum(CALIBRATION_THRESHOLDS[None])
+    validation = build_sum(get_calibration_thresholds(7)[None])
     final = FinalEvaluation(1, 1, validation, build_sum(choose_test_thresholds(validation)))
     (metrics,), (calibration,) = compute_federated_metrics(final, [0.2]), fit_calibration(final)
     expected = compute_true_values(logits[:, 0], labels[:, 0], calibration, 0.2)["auprc"]

@@ -1,7 +1,8 @@
 """The likelihood ratio and the thresholds of each label, from the noisy sum of the calibration round.
 
 Two normal distributions are fitted to the classes' curves and the AUC. Free curves would follow the noise, and give
-extreme slopes (journal/decisions/calibration.md).
+extreme slopes (journal/decisions/calibration.md). The sensitive threshold lies in a tail, which need not be normal, so
+from model format 7 on it follows the measured curve.
 """
 
 import math
@@ -25,9 +26,15 @@ from padsum.learning.final.curves import (
     make_monotone,
     merge_thresholds,
 )
-from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, FinalEvaluation, FinalSum
+from padsum.learning.final.sensitivity import TARGET_SENSITIVITY, find_sensitive_threshold
+from padsum.learning.final.statistic import (
+    CALIBRATION_THRESHOLDS,
+    FinalEvaluation,
+    FinalSum,
+    get_calibration_thresholds,
+)
+from padsum.learning.signed_job import DEFAULT_MODEL_FORMAT
 
-TARGET_SENSITIVITY: Final = 0.9
 # The separation is the distance between the classes' means, in deviations. These give AUCs of 0.514 and 0.9998.
 _SEPARATION_RANGE: Final = (0.05, 5.0)
 # The deviations of the priors on the separation, and on the logarithm of the ratio of the classes' deviations.
@@ -42,10 +49,14 @@ _DEFAULT_LOG_RATIOS: Final = 0.3 * np.sinh(np.linspace(-4.6, 4.6, len(QUANTILE_L
 
 @dataclass(frozen=True)
 class _NormalClasses:
-    """The distributions of the negatives' and the positives' logits."""
+    """The distributions of the negatives' and the positives' logits.
+
+    `measured_threshold` replaces the positives' quantile as the logit of TARGET_SENSITIVITY.
+    """
 
     means: Values
     deviations: Values
+    measured_threshold: float | None = None
 
     def compute_shares(self, thresholds: Values) -> Values:
         return np.asarray(special.ndtr((thresholds - self.means[:, None]) / self.deviations[:, None]))
@@ -63,6 +74,8 @@ class _NormalClasses:
     def compute_thresholds(self) -> tuple[float, float]:
         """Return the logit at which sensitivity and specificity are equal, and that of TARGET_SENSITIVITY."""
         balanced = float(self.means @ self.deviations[::-1] / self.deviations.sum())
+        if self.measured_threshold is not None:
+            return balanced, self.measured_threshold
         return balanced, float(self.means[1] + self.deviations[1] * special.ndtri(1 - TARGET_SENSITIVITY))
 
 
@@ -73,7 +86,7 @@ def decode_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:
 
 
 def fit_calibration(final: FinalEvaluation) -> tuple[LabelCalibration | None, ...]:
-    """Return None for a label with too few patients of either class."""
+    """Return None for a label with too few patients of either class, or with logits beyond the measured range."""
     calibration = [item.build_calibration() if item else None for item in _fit_labels(final.validation)]
     if final.test is None or final.test.is_balanced:
         return tuple(calibration)
@@ -102,11 +115,20 @@ def _choose_label_thresholds(fit: _NormalClasses | None, given: LabelCalibration
 
 @lru_cache(maxsize=2)
 def _fit_labels(validation: FinalSum) -> tuple[_NormalClasses | None, ...]:
-    return tuple(_fit_classes(curves) if curves else None for curves in decode_curves(validation))
+    model_format = validation.model_format or DEFAULT_MODEL_FORMAT
+    return tuple(_fit_label(curves, model_format) if curves else None for curves in decode_curves(validation))
 
 
-def _fit_classes(curves: NoisyCurves) -> _NormalClasses:
-    edges = CALIBRATION_THRESHOLDS
+def _fit_label(curves: NoisyCurves, model_format: int) -> _NormalClasses | None:
+    edges = get_calibration_thresholds(model_format)
+    classes = _fit_classes(curves, edges)
+    if model_format < 7:
+        return classes  # The job's test round has measured, or will measure, at this fit's thresholds.
+    threshold = find_sensitive_threshold(curves, edges, classes.compute_shares(edges)[1])
+    return None if threshold is None else _NormalClasses(classes.means, classes.deviations, threshold)
+
+
+def _fit_classes(curves: NoisyCurves, edges: Values) -> _NormalClasses:
     sampling_variances = 0.1 / curves.effective_counts + _MISFIT**2
     share_deviations = np.sqrt(curves.share_deviations**2 + sampling_variances)[:, None]
     auc_deviation = math.sqrt(curves.auc_deviation**2 + sampling_variances.mean())
@@ -134,5 +156,5 @@ def _fit_classes(curves: NoisyCurves) -> _NormalClasses:
     mixture = make_monotone(merge_thresholds(curves.shares, edges).mean(axis=0))
     low, median, high = find_quantiles(mixture, np.array([0.25, 0.5, 0.75]), edges)
     start = [median, math.log(max((high - low) / 2, 1)), 1, 0, 0]
-    limits = np.array([2 * edges[-1], 4, _SEPARATION_RANGE[1], 2, 3])
+    limits = np.array([2 * edges[-1], math.ceil(math.log(edges[-1])) + 1, _SEPARATION_RANGE[1], 2, 3])
     return build_classes(optimize.least_squares(compute_residuals, start, bounds=(-limits, limits)).x)

@@ -5,7 +5,7 @@ patient weights, and w * (2 * share - 1) for the negatives' and then the positiv
 """
 
 import math
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 import numpy as np
@@ -20,6 +20,15 @@ ROW_LENGTH: Final = len(COLUMN_WEIGHTS)
 _FORMAT2_ROW_LENGTH: Final = 2 * (THRESHOLD_COUNT + 3)
 # From -15 to 15, in steps of 0.15 near 0.
 CALIBRATION_THRESHOLDS: Final = 1.5 * np.sinh(np.linspace(-3, 3, THRESHOLD_COUNT))
+# Nearly the same up to 5, and then in growing steps to 2,200. The scores of a module that ends in a sigmoid crowd at 0.
+_CENTRAL_THRESHOLDS: Final = (-0.05, -0.015, 0.015, 0.05)
+_POSITIONS: Final = np.linspace(-1, 1, THRESHOLD_COUNT - len(_CENTRAL_THRESHOLDS))
+_WIDE_CALIBRATION_THRESHOLDS: Final = np.union1d(1.5 * np.sinh(3 * _POSITIONS + 5 * _POSITIONS**9), _CENTRAL_THRESHOLDS)
+
+
+def get_calibration_thresholds(model_format: int) -> NDArray[np.float64]:
+    """Return the logits at which a calibration round measures the curves."""
+    return _WIDE_CALIBRATION_THRESHOLDS if model_format >= 7 else CALIBRATION_THRESHOLDS
 
 
 class FinalSum(msgspec.Struct, frozen=True):
@@ -37,6 +46,7 @@ class FinalSum(msgspec.Struct, frozen=True):
     is_auc_only: bool = False
     weight: float = bounded_statistics.TEST_WEIGHT
     subgroups: SubgroupSum | None = None
+    model_format: Literal[7] | msgspec.UnsetType = msgspec.UNSET  # Unset in earlier formats.
 
     @property
     def label_count(self) -> float:

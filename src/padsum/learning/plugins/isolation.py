@@ -129,7 +129,7 @@ class IsolatedTrainer:
     A module has `timeout_s` for each batch. The process starts at the first call. Any failure ends it, because its
     state (optimizer moments, for example) may be corrupt; the next call starts a new one. `close` may be called from
     another thread to interrupt a call. Later processes get the imported source files and the last PluginState.
-    Without `checks_scores`, `predict` returns any values. `reveals_errors` adds an exception's text, which may quote
+    Without `checks_scores`, a score may be any value. `reveals_errors` adds an exception's text, which may quote
     records, to the TrainerError.
     """
 
@@ -180,7 +180,8 @@ class IsolatedTrainer:
 
     def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray:
         shape = len(inputs), len(self._load_request.context.label_names)
-        return self._call_method("predict", LogitsRequest(copy_array(parameters), reference_array(inputs)), shape)
+        request = LogitsRequest(copy_array(parameters), reference_array(inputs))
+        return self._call_method("predict", request, shape, checks_values=self._checks_scores)
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))

@@ -248,6 +248,11 @@ def _add_federated_results(body: Element, progress: JobProgress, report: Report)
         f"`padsum report --prevalence` states one, {'that of the model' if job.calibration else NEUTRAL_PREVALENCE} is "
         "assumed."
     )
+    if progress.format_version < 7 and job.kind == "training":
+        text += (
+            " This job has the arithmetic of padsum 0.5.0 or earlier, whose sensitive threshold can miss its target if "
+            "the positives' scores are not normal."
+        )
     add_element(body, "p", text)
     auc_heading = "AUC within hospitals" if final.test.is_balanced else "AUC"
     _add_metrics(body, report.test_metrics, "Effective patients", auc_heading)
@@ -284,7 +289,7 @@ def _add_metrics(
         "The AUPRC, the Brier score and all probabilities hold at the assumed prevalence. A figure that is mostly "
         "noise is unavailable. Calibration and thresholds come from the validation split of the job that trained the "
         "model: there, the balanced threshold has a likelihood ratio of 1, and the sensitive one a sensitivity of at "
-        "least 0.9."
+        "least 0.9, within the noise of that split's sum. The table has the measured rates."
     )
     add_element(body, "p", text)
     rows = [

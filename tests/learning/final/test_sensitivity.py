@@ -1,0 +1,81 @@
+"""The figures and thresholds of the final rounds, against an exact computation on scores that are not normal."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from padsum.learning.balancing import build_final_values
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.final.federated import compute_federated_metrics
+from padsum.learning.final.fitting import fit_calibration
+from padsum.learning.final.statistic import FinalEvaluation, FinalSum, get_calibration_thresholds
+from padsum.learning.head import BuiltinHead
+from padsum.learning.model import create_model
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.weights import get_weights
+from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
+
+ROW_COUNT = 40_000
+DEFAULT_DEVIATION = 1.35  # With 40 hospitals, one label and epsilon 8.
+# From a standard normal value, a uniform one and the label.
+DISTRIBUTIONS = {
+    "normal": lambda normal, uniform, label: normal + 1.5 * label,
+    "narrow": lambda normal, uniform, label: 0.3 * normal + 0.4 * label,
+    "subtle": lambda normal, uniform, label: 1.5 * normal - 3 + label * np.where(uniform < 0.25, 0.75, 7.5),
+    "skewed": lambda normal, uniform, label: np.where(label, 3 + 2 * np.log(uniform), normal - 2),
+    "sigmoid": lambda normal, uniform, label: expit(3 * normal - 4 + label * np.where(uniform < 0.25, 1, 9)),
+    "large": lambda normal, uniform, label: 50 * normal - 60 + 70 * label,
+}
+
+
+def draw_logits(name):
+    generator, labels = np.random.default_rng(0), (np.arange(ROW_COUNT)[:, None] % 2).astype(np.int8)
+    return DISTRIBUTIONS[name](generator.standard_normal(labels.shape), generator.random(labels.shape), labels), labels
+
+
+def calibrate_logits(logits, labels, deviation, job_count=1):
+    values = 40 * build_final_values(logits, labels, np.ones(ROW_COUNT), 3.3, get_calibration_thresholds(7)[None])
+    sums = np.random.default_rng(1).normal(values, deviation, (job_count, len(values))).astype("<f4")
+    finals = [FinalEvaluation(1, 1, FinalSum(1, 40, item.tobytes(), deviation, model_format=7)) for item in sums]
+    return [fit_calibration(final)[0] for final in finals]
+
+
+@pytest.mark.parametrize("name", DISTRIBUTIONS)
+def test_sensitive_threshold_reaches_its_target_without_noise(name):
+    logits, labels = draw_logits(name)
+    (calibration,) = calibrate_logits(logits, labels, 0.0)
+    assert 0.895 <= np.mean(logits[labels == 1] >= calibration.thresholds[1]) <= 0.95
+
+
+@pytest.mark.parametrize("name", DISTRIBUTIONS)
+def test_sensitive_threshold_mostly_reaches_its_target_under_the_default_noise(name):
+    logits, labels = draw_logits(name)
+    calibrations = calibrate_logits(logits, labels, DEFAULT_DEVIATION, 40)
+    sensitivities = np.array([np.mean(logits[labels == 1] >= item.thresholds[1]) for item in calibrations])
+    assert 0.9 <= sensitivities.mean() <= 0.96
+    assert np.mean(sensitivities >= 0.9) >= 0.7
+
+
+def test_logits_below_the_measured_range_get_no_calibration():
+    logits, labels = draw_logits("normal")
+    assert calibrate_logits(logits - 10_000, labels, 0.0) == [None]
+
+
+def test_job_with_large_logits_reports_the_figures_of_its_model():
+    dataset = build_dataset(600)
+    job = build_job(rounds=20, optimizer="adam", learning_rate=1000, privacy=NO_PRIVACY)
+    with seed_noise(np.random.default_rng(0)):
+        *_, last = simulate_rounds(create_model(job), create_contributors(job, [dataset] * 12), Participation(0))
+    weights, progress = get_weights(last.model, best=True), last.model.progress
+    validation, test = (
+        BuiltinHead(job).compute_logits(weights.parameters, item.features)
+        for item in (dataset.validation, dataset.test)
+    )
+    assert np.mean(test > 37) > 0.2
+    (expected_auc,) = compute_exact_auc(validation, dataset.validation.labels)
+    assert progress.best_evaluation.mean_auc == pytest.approx(expected_auc, abs=0.001)
+    (metrics,) = compute_federated_metrics(progress.final_evaluation, [0.5])
+    assert [metrics.estimates["auc"].value] == pytest.approx(compute_exact_auc(test, dataset.test.labels), abs=0.001)
+    for name, threshold in zip(("balanced", "sensitive"), weights.calibration[0].thresholds, strict=True):
+        expected = np.mean(test[dataset.test.labels == 1] >= threshold)
+        assert metrics.estimates[f"{name}_sensitivity"].value == pytest.approx(expected, abs=0.005)
