@@ -114,14 +114,14 @@ def test_every_row_takes_its_time_once(has_module, is_selected):
             if trainer is None:
                 row_counts.append(len(examples))
             else:
-                trainer.predict(model.parameters, examples.features)
+                trainer.compute_logits(model.parameters, examples.features)
         return LocalResult(dataset.train.labels)
 
-    def predict(_, inputs):
+    def compute_logits(_, inputs):
         row_counts.append(len(inputs))
         return inputs
 
-    row_counts, trainer = [], SimpleNamespace(predict=predict) if has_module else None
+    row_counts, trainer = [], SimpleNamespace(compute_logits=compute_logits) if has_module else None
     model, patients = create_model(build_job(2)), select_patients(is_selected)
     patients.is_selected[-1] = True  # So the test split is never empty.
     result = compute_on_selection(compute, model, build_stable_dataset(), trainer, patients)

@@ -63,9 +63,9 @@ class _Subset:
     def get_failed_weight(self) -> float:
         return self._module.get_failed_weight()
 
-    def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.floating]:
-        all_inputs, _, mask = self._origins[id(features)]
-        return self._module.predict(parameters, all_inputs)[mask]
+    def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray:
+        all_inputs, _, mask = self._origins[id(inputs)]
+        return self._module.compute_logits(parameters, all_inputs)[mask]
 
 
 def _select_rows(examples: Examples, mask: NDArray[np.bool_]) -> Examples:
