@@ -25,7 +25,7 @@ KEY = "default/test"
 class ReleaseModel(TrainingModel):
     """Its first round is a release."""
 
-    statistic_key = KEY
+    statistic_key, repeated_release = KEY, None
 
     @property
     def has_statistic(self):
@@ -186,7 +186,7 @@ def test_holders_alone_cannot_confirm_a_release():
 
 
 class ReleaseJobModel(JobModel):
-    statistic_key, has_statistic = KEY, ReleaseModel.has_statistic
+    statistic_key, repeated_release, has_statistic = KEY, None, ReleaseModel.has_statistic
     is_statistic_round, is_release = ReleaseModel.is_statistic_round, ReleaseModel.is_release
     plan_encoding, can_overlap = ReleaseModel.plan_encoding, ReleaseModel.can_overlap
 

@@ -1,7 +1,8 @@
 """Gives a new job the feature statistic that another one has released.
 
 A statistic is part of every later model of its job, and of each job that reuses it. No prune, backup or restore drops
-a job's last model, so the statistic needs no storage of its own.
+a job's last model, so the statistic needs no storage of its own. If the coordinators lack it, as after a restore of an
+earlier backup, the hospitals send it from their own models, or repeat its round.
 """
 
 import logging
@@ -23,6 +24,20 @@ def find_statistic_sources(jobs: Mapping[str, JobCoordinator]) -> dict[str, Glob
         for job_id, model in models.items()
         if model.is_release() and model.statistic_key in sources
     }
+
+
+def list_jobs_with_source(jobs: Mapping[str, JobCoordinator]) -> set[str]:
+    """Return the IDs of the jobs for which `supply_statistic` has a new version."""
+    return {*find_statistic_sources(jobs), *(key for key, job in jobs.items() if job.planner.lost_statistic)}
+
+
+def supply_statistic(jobs: Mapping[str, JobCoordinator], model: GlobalModel) -> GlobalModel | None:
+    """Return the current version `model` with its statistic, or with the release to repeat, or else None."""
+    if (source := find_statistic_sources(jobs).get(model.job_id)) is not None:
+        return model.reuse_statistic(source)
+    if (lost := jobs[model.job_id].planner.lost_statistic) is None:
+        return None
+    return model.import_statistic(lost) if isinstance(lost, bytes) else model.repeat_release(lost)
 
 
 def describe_partial_release(model: GlobalModel, roster_ids: Set[int]) -> list[str]:

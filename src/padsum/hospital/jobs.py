@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from typing import cast
 
 from padsum.config.nodes import HospitalConfig
@@ -17,6 +18,7 @@ from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
+from padsum.hospital.model_store import read_statistic
 from padsum.hospital.restrictions import decode_restrictions, encode_restrictions
 from padsum.hospital.site import Site
 from padsum.hospital.training import TrainingExecutor
@@ -64,7 +66,9 @@ class HospitalJobs:
         self._catalog: DatasetCatalog | None = None
         self._consent_revision: int | None = None
         if site is not None:
-            learning.statistics = StatisticRecord(config.bundle_directory, site.consent.approves_statistic)
+            learning.statistics = StatisticRecord(
+                config.bundle_directory, site.consent.approves_statistic, partial(read_statistic, config.data_directory)
+            )
             site.check_limits = self._check_limits
             learning.budget.record_event = observer.record
             directories = get_dataset_directories(config, site.consent.settings)
@@ -175,8 +179,8 @@ class HospitalJobs:
         if self._site is not None and self._site.retain_jobs(job_ids):
             self._handle_change()
 
-    def record_release(self, plan_hash: bytes) -> None:
-        self._learning.statistics.record_release(plan_hash)
+    def record_release(self, plan_hash: bytes, participant_ids: Collection[int]) -> None:
+        self._learning.statistics.record_release(plan_hash, participant_ids)
 
     def get_runner(self, job_id: str) -> JobRunner:
         return self._runners[job_id]

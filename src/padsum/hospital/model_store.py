@@ -69,6 +69,19 @@ def read_progress(model_path: Path) -> JobProgress | None:
     return None
 
 
+def read_statistic(data_directory: Path, statistic_key: str, job_id: str) -> bytes:
+    """Return `export_statistic` of a readable version of that job that has the statistic, or no bytes."""
+    paths: list[Path] = []
+    with contextlib.suppress(OSError, KeyError):
+        paths.append(model_path := list_model_paths(data_directory)[job_id])
+        paths += list_replaced_paths(model_path)
+    for path in paths:
+        with contextlib.suppress(OSError, PadsumError):
+            if (model := load_model(read_model(path))).has_statistic and model.statistic_key == statistic_key:
+                return model.export_statistic()
+    return b""
+
+
 def _keep_replaced_version(model_path: Path, successor: JobProgress) -> None:
     """Copy the stored version if `successor` cannot descend from it. The coordinators may have lost it."""
     if (stored := read_progress(model_path)) is not None:

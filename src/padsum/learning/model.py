@@ -19,6 +19,7 @@ from padsum.learning.feature_statistic.estimate import (
     get_packed_length,
     read_statistic,
 )
+from padsum.learning.feature_statistic.identity import ExportedStatistic
 from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.job import JobSpec
 from padsum.learning.optimizers import MAX_MAGNITUDE
@@ -35,6 +36,7 @@ from padsum.protocol.aggregate import widen_values
 from padsum.protocol.costs import RoundCost
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.operators import OperatorSigner
+from padsum.protocol.releases import Release
 
 FIXED_FIELDS: Final = (
     "backbone",
@@ -131,6 +133,10 @@ class GlobalModel:
         return self.progress.statistic is not None
 
     @property
+    def repeated_release(self) -> Release | None:
+        return self.progress.repeated_release or None
+
+    @property
     def packed_statistic(self) -> bytes:
         """The float32 values of `statistic`, or no bytes without one."""
         return self._arrays[STATISTIC_NAME].tobytes() if STATISTIC_NAME in self._arrays else b""
@@ -171,6 +177,8 @@ class GlobalModel:
         return JobDescription(signed_job, statistic_key, self.is_finished)
 
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
+        if self.repeated_release is not None and weight_limit == 1:
+            return self.repeated_release.encoding
         planned = encoding.plan_encoding(self.progress, honest_count)
         return msgspec.msgpack.encode(replace(planned, weight_limit=weight_limit))
 
@@ -197,9 +205,9 @@ class GlobalModel:
         return self.progress.kind == "centering" and encoding.get_weight_limit(round_encoding) == 1
 
     def needs_probe(self, sender_ids: Collection[int], /) -> bool:
-        """A spoiled centering round cannot be repeated, and no earlier sum of the job has checked a sender."""
+        """A sender's garbage can spoil a release for good, and no earlier sum of the job has checked a sender."""
         progress = self.progress
-        if progress.kind != "centering":
+        if progress.kind != "centering" or progress.repeated_release:
             return False
         probed_lists = progress.probed_lists
         return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
@@ -235,12 +243,38 @@ class GlobalModel:
 
     def reuse_statistic(self, source: "GlobalModel") -> "GlobalModel":
         """Return this first version with the statistic of `source`, in place of a centering round."""
-        if self.round_count or source.statistic is None or source.progress.statistic_key != self.progress.statistic_key:
+        if source.statistic is None:
             raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={source.job_id}")
-        progress = replace(self.progress, statistic=source.progress.statistic)
-        return GlobalModel(
-            progress, self._arrays | adopt_statistic(self._arrays, source.statistic, progress.is_warm_start)
-        )
+        return self.import_statistic(source.export_statistic())
+
+    def export_statistic(self) -> bytes:
+        """The model must have one."""
+        origin, values = self.progress.statistic, self._arrays[STATISTIC_NAME].astype("<f4").tobytes()
+        assert origin is not None
+        return msgspec.msgpack.encode(ExportedStatistic(self.statistic_key, origin, values))
+
+    def import_statistic(self, content: bytes) -> "GlobalModel":
+        """Like `reuse_statistic`, for a result of `export_statistic`, which may come from a hospital."""
+        try:
+            exported = msgspec.msgpack.decode(content, type=ExportedStatistic)
+        except msgspec.DecodeError as error:
+            raise ModelError(f"the feature statistic is malformed: {error}") from error
+        origin, feature_count = exported.origin, self.job.feature_count
+        has_length = len(exported.values) == 4 * get_packed_length(feature_count, origin.direction_count)
+        if self.round_count or exported.key != self.statistic_key or not has_length:
+            raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={origin.job_id}")
+        values = np.frombuffer(exported.values, "<f4").astype(np.float32)
+        statistic = read_statistic({STATISTIC_NAME: values}, feature_count)
+        if statistic is None or not _is_bounded(values):
+            raise ModelError(f"the feature statistic of job_id={origin.job_id} has non-finite or out-of-range values")
+        progress = replace(self.progress, statistic=origin, repeated_release=msgspec.UNSET)
+        return GlobalModel(progress, self._arrays | adopt_statistic(self._arrays, statistic, progress.is_warm_start))
+
+    def repeat_release(self, release: Release) -> "GlobalModel":
+        """Return this first version with a centering round that computes the sum of `release` again."""
+        model = self.replace_progress(replace(self.progress, repeated_release=release))
+        model._check_repeated_release()
+        return model
 
     def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
@@ -283,6 +317,7 @@ class GlobalModel:
         if job.privacy.enabled and self.progress.budget < 1e-12:
             raise ModelError(f"the model is malformed: a private job has budget={self.progress.budget}")
         self._check_format()
+        self._check_repeated_release()
         sums = (final.validation, final.test, final.test and final.test.subgroups) if final else ()
         if any(item.label_count != len(job.labels) for item in sums if item):
             raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
@@ -307,6 +342,15 @@ class GlobalModel:
             return
         if (signed_format := _get_statement(progress).get_model_format()) != progress.format_version:
             raise ModelError(f"the model has format_version={progress.format_version}; its job has {signed_format}")
+
+    def _check_repeated_release(self) -> None:
+        if (release := self.repeated_release) is None:
+            return
+        planned = encoding.decode_encoding(release.encoding)
+        has_noise = 1 <= planned.noise_deviation <= MAX_MAGNITUDE and planned.weight_limit == 1
+        has_layout = release.is_closed and release.column_count <= self.job.feature_count
+        if not (self.progress.can_restore_statistic and has_noise and has_layout):
+            raise ModelError(f"job_id={self.job_id} cannot repeat the release of plan_hash={release.plan_hash.hex()}")
 
     def _check_aggregate(self, total: IntegerVector, summary: RoundSummary) -> None:
         if total.shape != (self.task.length,) or summary.participant_count < 1:

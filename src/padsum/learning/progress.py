@@ -16,6 +16,7 @@ from padsum.learning.plugins.failures import FailureEvidence
 from padsum.learning.signed_job import Count, SignedJob
 from padsum.protocol.costs import Amount, JobId, RoundCost, Split
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.releases import Release
 from padsum.protocol.weights import estimate_weight
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test", "count"]
@@ -113,6 +114,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     counted_round_id: int | None = None
     # The lists of the first probes that have passed since the last round that counted.
     probed_lists: tuple[tuple[int, ...], ...] = ()
+    # Until the centering round: the closed release whose sum that round repeats. It needs format 7.
+    repeated_release: Release | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_finished(self) -> bool:
@@ -247,6 +250,11 @@ class JobProgress(msgspec.Struct, frozen=True):
             return ""
         return get_statistic_key(self.job)
 
+    @property
+    def can_restore_statistic(self) -> bool:
+        """Whether the sites keep their uploads in this job, and report what they have of a lost statistic."""
+        return self.format_version >= 7 and self.kind == "centering"
+
     def describe_statistic(self) -> str:
         """Return the text for the status and the report, or "" if the job can use no feature statistic."""
         if not self.statistic_key:
@@ -339,6 +347,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             last_round_id=summary.round_id,
             counted_round_id=None,
             probed_lists=(),
+            repeated_release=msgspec.UNSET,
             closed_round_count=summary.closed_round_count,
         )
 

@@ -16,6 +16,7 @@ from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
+from padsum.protocol.releases import Release
 from padsum.protocol.restrictions import SignedRestrictions
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import (
@@ -51,6 +52,9 @@ Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 MAX_FORMER_ID_COUNT = 4096
 MAX_DESCRIPTION_BYTES = 2**21
+# A part fits into an aggregator's smallest frame limit, and all parts hold the statistic of 16,384 features.
+STATISTIC_PART_BYTES = 2**17
+MAX_STATISTIC_PART_COUNT = 72
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
 Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
@@ -344,6 +348,7 @@ class Status(BaseMessage, frozen=True):
 
     With `is_ready`, it has an update for `task_id` that no plan up to `plan_round_id` has claimed.
     `training_s` is how long its last update took. `weight` is the highest that it can afford for its next update.
+    `release` has the site's last upload for the feature statistic that a job of model format 7 asks for.
     """
 
     job_id: JobId
@@ -356,6 +361,16 @@ class Status(BaseMessage, frozen=True):
     abstention: Abstention | None = None
     weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
     import_id: Text = ""
+    release: Release | msgspec.UnsetType = msgspec.UNSET
+
+
+class StatisticPart(BaseMessage, frozen=True):
+    """A job of model format 7 asks for a feature statistic that the site has in an earlier model, so it sends that."""
+
+    job_id: JobId
+    index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_STATISTIC_PART_COUNT)]
+    is_last: bool
+    data: Annotated[bytes, msgspec.Meta(max_length=STATISTIC_PART_BYTES)]
 
 
 class StockReport(BaseMessage, frozen=True):
@@ -409,7 +424,7 @@ class Refusal(BaseMessage, frozen=True):
     reason: Text
 
 
-HospitalJobMessage = Subscribe | Unsubscribe | Status | HolderProbe
+HospitalJobMessage = Subscribe | Unsubscribe | Status | StatisticPart | HolderProbe
 SessionMessage = Heartbeat | SiteStatus | GetJobStandings | StockReport | HospitalJobMessage | HospitalRoundMessage
 HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | BlobPart | SessionMessage
 LeaderJobMessage = JobOffer | ModelSnapshot | JobAccepted | JobRemoved | CostsChanged | Publish | Abandon | HolderProbe

@@ -7,6 +7,7 @@ import msgspec
 
 from padsum.masking.task import IntegerVector, Task
 from padsum.protocol.costs import RoundCost, Split
+from padsum.protocol.releases import Release
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -64,6 +65,10 @@ class Model(Protocol):
     @property
     def has_statistic(self) -> bool:
         """Whether the model has the result of that release."""
+
+    @property
+    def repeated_release(self) -> Release | None:
+        """The earlier release whose sum this job computes again, in place of a new one."""
 
     @property
     def rejected_round_id(self) -> int | None:

@@ -39,7 +39,14 @@ def test_only_the_last_upload_can_be_confirmed(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "content", [b"", b"{", b'{"format_version":2}', b'{"format_version":1,"contributions":{},"new":1}']
+    "content",
+    [
+        b"",
+        b"{",
+        b'{"format_version":2}',
+        b'{"format_version":3,"contributions":{}}',
+        b'{"format_version":1,"contributions":{},"new":1}',
+    ],
 )
 def test_a_site_with_an_unreadable_record_keeps_it_and_does_not_contribute(tmp_path, caplog, content):
     (tmp_path / RECORD_NAME).write_bytes(content)

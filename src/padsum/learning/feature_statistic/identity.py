@@ -27,6 +27,14 @@ class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cost: Amount
 
 
+class ExportedStatistic(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A model's statistic, with the little-endian float32 `values` of its array."""
+
+    key: str
+    origin: StatisticOrigin
+    values: bytes
+
+
 def get_statistic_key(job: JobSpec) -> str:
     """Return the name under which the statistic is released once. A module's own encoder is a backbone by itself.
 

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from padsum.masking.policy import Policy
 from padsum.masking.scheme import Groups, Scheme, Skips
@@ -55,12 +56,19 @@ def check_contributor_plan(plan: RoundPlan, roster: Roster, model: Model) -> Non
     # Each hospital would derive a step from the model that it has at the time of masking, which the leader can change.
     if not plan.encoding:
         raise ProtocolError("the plan has no encoding")
-    if plan.site_count != (site_count := len(cohort_ids) if model.is_release(plan.encoding) else UNSET):
+    repeat = model.repeated_release if (is_release := model.is_release(plan.encoding)) else None
+    if plan.site_count != (site_count := repeat.site_count if repeat else len(cohort_ids) if is_release else UNSET):
         raise ProtocolError(f"the plan's site_count={plan.site_count} is not this hospital's {site_count}")
     if site_count and plan.policy.min_participants < get_min_release_size(site_count, plan.policy.collusion_threshold):
         raise ProtocolError(
             f"min_participants={plan.policy.min_participants} is too low for a release with site_count={site_count}"
         )
+    if repeat is None:
+        return
+    if shortfall := plan.policy.find_shortfall(replace(repeat.policy, min_participants=len(repeat.participant_ids))):
+        raise ProtocolError(f"in a repeated release, {shortfall}")
+    if set(plan.layout.contributor_ids) != set(repeat.participant_ids):
+        raise ProtocolError("contributor_ids is not the list of the repeated release")
 
 
 def check_list(participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan, scheme: Scheme, skips: Skips) -> None:

@@ -70,6 +70,7 @@ class RecordRelease:
     """Durably record that the plan releases this site's values. Only if that succeeds, carry out `dependents`."""
 
     plan_hash: bytes
+    participant_ids: tuple[int, ...]
     dependents: tuple[Send | RecordEvent, ...]
 
 

@@ -532,6 +532,9 @@ class Hospital:
         if job is None:
             raise ProtocolError(f"this hospital has no subscription to job_id={plan.job_id}")
         update, vector = yield from job.take_update(plan, self._clock())
+        if plan.site_count:
+            # Any job that asks for the same statistic reports this upload.
+            self._wake_jobs(self.jobs)
         round_.masking_event = UpdateMasked(plan.round_id, update.update_id, update.base_round_id, skipped_ids)
         if self._rounds.get_round(plan.round_id) is round_:
             self._effects.append(round_.content.request_pads(vector, skipped_ids))

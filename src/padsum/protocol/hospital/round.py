@@ -248,7 +248,9 @@ class HospitalRound:
         # A pad whose tag is still pending is being fetched.
         can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
         confirmation = RecordEvent(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
-        return [RecordRelease(self.plan.plan_hash, confirmation)] if is_recording else list(confirmation)
+        return (
+            [RecordRelease(self.plan.plan_hash, participant_ids, confirmation)] if is_recording else list(confirmation)
+        )
 
     def handle_unmask(self, message: Unmask) -> list[Effect]:
         self._require_holder()

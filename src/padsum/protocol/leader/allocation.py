@@ -38,6 +38,11 @@ def _awaits_statistic(job: JobCoordinator, jobs: Iterable[JobCoordinator]) -> bo
     )
 
 
+def _has_unloaded_job(jobs: Mapping[str, JobCoordinator], state: LogState) -> bool:
+    """Only its model tells whether a job with a closed round has released a statistic, and which."""
+    return any(job_id not in jobs and job.closed_round_count for job_id, job in state.jobs.items())
+
+
 class RoundOpener:
     """A job is looked at only after an input of its own, or at the time that its last decision has computed."""
 
@@ -51,6 +56,8 @@ class RoundOpener:
         # The jobs whose last decision lacked a stock report.
         self._unreported_jobs: dict[str, JobCoordinator] = {}
         self._key_limited_until = -math.inf
+        # Until then, a release waits for the inherited jobs whose models are being loaded.
+        self._loading_deadline = math.inf
 
     @property
     def deadline(self) -> float:
@@ -78,6 +85,7 @@ class RoundOpener:
     ) -> list[Effect]:
         """`changed_jobs` have had an input or a deadline since the last call."""
         effects: list[Effect] = []
+        self._loading_deadline = min(self._loading_deadline, now + self._shared.settings.timeout_s)
         for job in changed_jobs:
             if self._update_job(job, state, may_open, now):
                 if block := self._round_ids.request_block(state):
@@ -90,7 +98,9 @@ class RoundOpener:
             job = jobs[job_id]
             has_turn = index < MAX_DECISIONS_PER_POLL and now >= self._round_ids.available_at
             if has_turn and may_open(job) and now >= max(job.get_slot_time(), self._get_open_time(job)):
-                job.planner.awaits_statistic = _awaits_statistic(job, jobs.values())
+                job.planner.awaits_statistic = _awaits_statistic(job, jobs.values()) or (
+                    job.model.is_release() and now < self._loading_deadline and _has_unloaded_job(jobs, state)
+                )
                 effects += self._plan_round(job, now)
                 effects += self._update_report_interval(job, state, now)
                 job.record_delay(state, "", now)

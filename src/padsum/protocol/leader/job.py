@@ -36,6 +36,7 @@ from padsum.protocol.messages import (
     JobRemoved,
     LogHead,
     Publish,
+    StatisticPart,
     Status,
     Subscribe,
     Unsubscribe,
@@ -193,6 +194,7 @@ class JobCoordinator:
         if model is not None and (model.digest != self.model.digest or self._status == "queued"):
             self.history = ModelHistory(model)
             self.timing.reset_measurements()
+            self.planner.lost_statistic = None
         if job.status == "running" != self._status:
             self.model_problem = ""
         self._status = job.status
@@ -238,7 +240,9 @@ class JobCoordinator:
             round_.handle_disconnect(hospital_id, now)
         self._ended_rounds.handle_disconnect(hospital_id, now)
 
-    def handle_report(self, hospital_id: int, report: Status | Unsubscribe | HolderProbe) -> list[Effect]:
+    def handle_report(
+        self, hospital_id: int, report: Status | StatisticPart | Unsubscribe | HolderProbe
+    ) -> list[Effect]:
         subscriptions, effects = self.subscriptions, []
         match report:
             case Status() if subscription := subscriptions.by_hospital.get(hospital_id):
@@ -247,6 +251,8 @@ class JobCoordinator:
                 self.scheduler.availability.rows["training_s"][hospital_id] = report.training_s
                 self.planner.observe_weight(hospital_id, report.weight)
                 self._publisher.handle_report(hospital_id, self._get_history())
+            case StatisticPart():
+                subscriptions.add_statistic_part(hospital_id, report)
             case Unsubscribe():
                 effects = self._publisher.offer_job(subscriptions.by_hospital.keys() & {hospital_id})
                 subscriptions.add_refusal(hospital_id, report)

@@ -1,7 +1,7 @@
 """Turns the hospitals' reports and the scheduler's decision into the plan of the next round."""
 
 import math
-from collections.abc import Set
+from collections.abc import Collection, Set
 from functools import partial
 
 import msgspec
@@ -12,13 +12,14 @@ from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol.assignments import PlannedRound, create_planned_round
 from padsum.protocol.leader.health import JobHealth
+from padsum.protocol.leader.lost_releases import find_repeatable_release, find_site_statistic, has_lost_release
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.subscriptions import Subscriptions
 from padsum.protocol.leader.suspects import Draw
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.model import Model
-from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, get_min_release_size
+from padsum.protocol.releases import MAX_RELEASE_ATTEMPT_COUNT, Release, get_min_release_size
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
@@ -40,6 +41,8 @@ class RoundPlanner:
         self.widths = WidthController()
         # Whether another job is releasing, or has released, the statistic that this one needs.
         self.awaits_statistic = False
+        # The sites' copy of the statistic, or a release that they can repeat. The daemon puts it into the job's model.
+        self.lost_statistic: bytes | Release | None = None
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
@@ -48,8 +51,9 @@ class RoundPlanner:
         self._low_weights: dict[int, float] = {}
         self._blocked_since, self._invites_all = math.inf, False
         self._last_wait: Wait | None = None
+        self._repeat_count = 0
         self._term = term
-        self._min_participants = policy.min_participants
+        self._federation_policy, self._min_participants = policy, policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
         self._policy = policy
         self._sessions = sessions
@@ -75,7 +79,10 @@ class RoundPlanner:
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
-        holder_only_ids = self._choose_holder_only_ids(round_id, model, suspended_ids)
+        if repeat := model.repeated_release if model.is_release() else None:
+            holder_only_ids = self._choose_unlisted_ids(repeat, suspended_ids)
+        else:
+            holder_only_ids = self._choose_holder_only_ids(round_id, model, suspended_ids)
         scheduler = self._scheduler
         task = self._narrow_task(model, self._count_contributors())
         scheduler.report_interval_s = sessions.report_interval_s
@@ -108,12 +115,18 @@ class RoundPlanner:
             return decision
         sender_ids, min_participants = decision.layout.contributor_ids, decision.min_participants
         is_probe, weight_limit = self.draw is not None and self.draw.is_probe, self.weight_limit
-        site_count = len(scheduler.availability.cohort_ids)
+        site_count = repeat.site_count if repeat else len(scheduler.availability.cohort_ids)
         release_size = max(get_min_release_size(site_count, self._policy.collusion_threshold), self._min_participants)
+        release_size = len(repeat.participant_ids) if repeat else release_size
         can_release = (
             len(set(sender_ids) - self._low_weights.keys()) >= release_size
             and scheduler.failures.consecutive_loss_count < MAX_RELEASE_ATTEMPT_COUNT
+            and (repeat is None or self._can_repeat(repeat, sender_ids))
         )
+        self.lost_statistic = self._find_lost_statistic(model, can_release)
+        if self.lost_statistic is not None:
+            scheduler.release_reservation()
+            return Wait("restoring the feature statistic from the hospitals", WaitCause.READINESS, now + MAX_RETRY_S)
         if self.awaits_statistic:
             scheduler.release_reservation()
             return Wait("waiting for the feature statistic of another job", WaitCause.READINESS, now + MAX_RETRY_S)
@@ -128,6 +141,7 @@ class RoundPlanner:
         self.is_probe = is_probe
         is_release = model.is_release() and not is_probe and weight_limit == 1
         min_participants = max(min_participants, release_size) if is_release else min_participants
+        self._repeat_count += is_release and repeat is not None
         self._policy = msgspec.structs.replace(self._policy, min_participants=min_participants)
         return create_planned_round(
             round_id=round_id,
@@ -145,14 +159,26 @@ class RoundPlanner:
             site_count=site_count if is_release else msgspec.UNSET,
         )
 
+    def _can_repeat(self, release: Release, sender_ids: Collection[int]) -> bool:
+        """A repeat that is saved but rejected is no lost round, so repeats have their own limit."""
+        return self._repeat_count < MAX_RELEASE_ATTEMPT_COUNT and set(sender_ids) == set(release.participant_ids)
+
+    def _find_lost_statistic(self, model: Model, can_release: bool) -> bytes | Release | None:
+        """A repeat needs every listed site, so it is the last resort."""
+        if self.awaits_statistic or not model.is_release():
+            return None
+        statistic = find_site_statistic(self._subscriptions, self._federation_policy)
+        if statistic is not None or can_release or model.repeated_release is not None:
+            return statistic
+        return find_repeatable_release(self._subscriptions, self._federation_policy)
+
     def _await_release(self, release_size: int, now: float) -> Wait | None:
         """Give missing sites the time of any statistic round. Then a round without weight ends the job's attempt."""
         abstentions = (*self._sessions.abstentions.items(), *self._subscriptions.abstentions.items())
         refusing_ids = {key for key, item in abstentions if item in ("refused", "left")}
         possible_count = len(set(self._scheduler.availability.cohort_ids) - self._low_weights.keys() - refusing_ids)
-        if possible_count < release_size or now >= self._scheduler.quorum.get_deadline(
-            requires_full_participation=True
-        ):
+        is_possible = possible_count >= release_size or has_lost_release(self._subscriptions)
+        if not is_possible or now >= self._scheduler.quorum.get_deadline(requires_full_participation=True):
             return None
         reason = f"waiting briefly for {release_size} hospitals, which the feature statistic needs"
         return Wait(reason, WaitCause.READINESS, now + MAX_RETRY_S)
@@ -163,13 +189,23 @@ class RoundPlanner:
         self._invites_all = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
         self._last_wait = wait
 
+    def _choose_unlisted_ids(self, release: Release, suspended_ids: Set[int]) -> set[int]:
+        """Like `_choose_holder_only_ids`, for a repeat. If that is impossible, any site may help to end the attempt."""
+        self.weight_limit, self.draw = 1.0, None
+        candidate_ids = self._list_candidate_ids(suspended_ids)
+        is_possible = (candidate_ids - self._low_weights.keys()).issuperset(release.participant_ids)
+        return candidate_ids.difference(release.participant_ids) if is_possible and not self._invites_all else set()
+
+    def _list_candidate_ids(self, suspended_ids: Set[int]) -> set[int]:
+        states = self._scheduler.availability.rows["state"]
+        return set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
+
     def _choose_holder_only_ids(self, round_id: int, model: Model, suspended_ids: Set[int]) -> set[int]:
         """Set `weight_limit` and `draw`, and return the hospitals that they keep from sending an update."""
         self.weight_limit, self.draw, suspects = 1.0, None, self._health.suspects
         if not self._low_weights and not suspects.is_active:
             return set()
-        states = self._scheduler.availability.rows["state"]
-        candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
+        candidate_ids = self._list_candidate_ids(suspended_ids)
         weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
         min_count = len(candidate_ids) if self._invites_all else self._min_participants
         self.weight_limit, holder_only_ids = choose_weight_limit(weights, len(candidate_ids), min_count)

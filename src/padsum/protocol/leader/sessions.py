@@ -23,6 +23,7 @@ from padsum.protocol.messages import (
     Subscribe,
 )
 from padsum.protocol.plan import RoundPlan
+from padsum.protocol.restrictions import SignedRestrictions
 from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
@@ -75,6 +76,7 @@ class Sessions:
         self.stock_lifetime_s = settings.stock_lifetime_s
         # What each hospital last reported for all jobs, also after its session has ended.
         self.abstentions: dict[int, Abstention | None] = {}
+        self.restrictions: dict[int, SignedRestrictions | None] = {}
         # Of the connected hospitals. The policies are those that are stricter than the federation's.
         self.budgets: dict[int, BudgetReport] = {}
         self.stricter_policies: dict[int, Policy] = {}

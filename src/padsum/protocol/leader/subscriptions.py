@@ -4,9 +4,9 @@ import statistics
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from padsum.protocol.messages import Abstention, Status, Subscribe, Unsubscribe
+from padsum.protocol.messages import Abstention, StatisticPart, Status, Subscribe, Unsubscribe
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
@@ -33,6 +33,13 @@ class Subscription:
     upload_request: UploadRequest | None = None
     # The last round that ended while its response was outstanding.
     overdue_round_id: int = 0
+    # Those of the hospital's StatisticPart messages so far.
+    statistic_parts: list[bytes] = field(default_factory=list)
+    has_last_part: bool = False
+
+    def get_statistic_parts(self) -> tuple[bytes, ...]:
+        """Return none until all have arrived."""
+        return tuple(self.statistic_parts) if self.has_last_part else ()
 
 
 class Subscriptions:
@@ -67,6 +74,15 @@ class Subscriptions:
         self.by_hospital.pop(hospital_id, None)
         if hospital_id in self.cohort_ids:
             self.refusals[hospital_id], self.abstentions[hospital_id] = refusal, refusal.abstention
+
+    def add_statistic_part(self, hospital_id: int, part: StatisticPart) -> None:
+        """The equal parts of all hospitals share their memory."""
+        if (subscription := self.by_hospital.get(hospital_id)) and part.index <= len(subscription.statistic_parts):
+            known_parts = (
+                data for item in self.by_hospital.values() for data in item.statistic_parts[part.index :][:1]
+            )
+            data = next((data for data in known_parts if data == part.data), part.data)
+            subscription.statistic_parts[part.index :], subscription.has_last_part = [data], part.is_last
 
     def remove_hospital(self, hospital_id: int) -> None:
         for table in (self.by_hospital, self.refusals, self.probed_round_ids):
