@@ -7,11 +7,17 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_hospital_config
+from padsum.errors import PadsumError
 from padsum.hospital.ledger_copies import BUNDLE_COPY_NAME, add_former_ids, open_ledger
 from padsum.hospital.status import DaemonStatus, build_site_status
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.cohorts import Membership
 from padsum.learning.job import create_vector_job
+from padsum.learning.model import create_model
+from padsum.learning.privacy.accounts import JobAccount
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.operations.provision import provision_federation
+from padsum.operations.site_ledger import confirm_charges
 from padsum.operations.systemd import build_unit
 from tests.support.cluster import run_padsum
 from tests.support.costs import CostLog
@@ -31,6 +37,14 @@ def load_site(tmp_path):
         return replace(config, learning=replace(config.learning, data=tmp_path / "chest 100%"))
 
     return load
+
+
+def start_daemon(config, log, member_ids=range(12)):
+    """The lifetime budget covers one job."""
+    settings = replace(add_former_ids(config), lifetime_epsilon=9)
+    budget = HospitalBudget(settings, None, config.hospital_id, open_ledger(config))
+    budget.membership = Membership(frozenset(member_ids), 12)
+    return log.start_session(budget, (config.hospital_id, *settings.former_hospital_ids))
 
 
 def upload_once(config, is_job_stopped=True):
@@ -65,27 +79,96 @@ def test_site_that_enrols_again_as_a_new_one_gets_its_former_id(load_site, tmp_p
 
 
 def test_hospitals_of_a_rehearsal_share_a_data_set_but_no_ledger(load_site, tmp_path):
-    for hospital_id in (7, 0, 11):
-        config = load_site("rehearsal", hospital_id)
+    log, configs = (
+        CostLog(),
+        [load_site("rehearsal", hospital_id) for hospital_id in (7, 0, 11, *range(1, 7), 8, 9, 10)],
+    )
+    model = log.start_job(JOB)
+    for config in configs[:-1]:
         assert open_ledger(config).get_lifetime_cost() == 0
-        upload_once(config)
+        (budget := start_daemon(config, log)).reserve_round(model.progress)
+        budget.charge_upload(model.progress)
+        assert budget.ledger.get_lifetime_cost() == model.progress.max_round_cost
+    log.close_round(model)
+    budget = start_daemon(configs[-1], log, member_ids=range(1, 12))
+    budget.reserve_round(model.progress)
+    assert budget.ledger.get_lifetime_cost() == 0
     run_padsum("member", "add", tmp_path / "rehearsal", "--offline")
     for config in (load_site("rehearsal", 12), load_site("next")):
         assert (add_former_ids(config).former_hospital_ids, open_ledger(config).get_lifetime_cost()) == ((), 0)
 
 
-def test_id_issued_before_the_first_copy_needs_former_hospital_ids(load_site, tmp_path):
-    """Both IDs are in the roster when the first copy is written, exactly as in a rehearsal."""
+def test_spare_bundle_takes_over_a_closed_job(load_site):
     cost = upload_once(load_site("first", 3))
-    config, log = load_site("first", 11), CostLog()
-    log.close_round(log.start_job(JOB), participant_ids=(3, 4))
+    assert open_ledger(load_site("first", 11)).get_lifetime_cost() == cost
+    assert open_ledger(load_site("second")).get_lifetime_cost() == cost
+
+
+@pytest.mark.parametrize("evidence", ["roster", "closed round", "ended job"])
+def test_spare_bundle_counts_an_open_job_of_the_other_id_in_full(load_site, evidence):
+    log = CostLog()
+    model = log.start_job(JOB)
+    start_daemon(load_site("first", 3), log).reserve_round(model.progress)
+    if evidence == "closed round":
+        log.close_round(model, participant_ids=(3, 4))
+    elif evidence == "ended job":
+        log.start_job(JOB)
+    spare = start_daemon(load_site("first", 11), log, range(4, 12) if evidence == "roster" else range(12))
+    with pytest.raises(JobRefusedError, match="lifetime_epsilon"):
+        spare.reserve_round(create_model(JOB).progress)
+    with pytest.raises(JobRefusedError, match="another hospital ID"):
+        spare.reserve_round(model.progress)
+
+
+def test_spare_bundle_that_names_the_former_id_continues_its_job(load_site):
+    log, config = CostLog(), load_site("first", 11)
+    model = log.start_job(JOB)
+    start_daemon(load_site("first", 3), log).reserve_round(model.progress)
+    log.close_round(model, participant_ids=(3, 4))
+    spare = start_daemon(replace(config, learning=replace(config.learning, former_hospital_ids=(3,))), log)
+    spare.reserve_round(model.progress)
+    assert spare.ledger.get_lifetime_cost() == pytest.approx(model.progress.max_round_cost)
+
+
+def test_running_daemons_of_two_federations_share_the_lifetime_budget(load_site):
+    first, second = (start_daemon(load_site(name), CostLog()) for name in ("first", "second"))
+    model, next_model = (log := CostLog()).start_job(JOB), create_model(JOB)
+    first.reserve_round(model.progress)
+    with pytest.raises(JobRefusedError, match="lifetime_epsilon"):
+        second.reserve_round(next_model.progress)
+    second.ledger.store_changes()
+    first.refresh_ledger("default")
+    first.reserve_round(model.progress)
     log.start_job(JOB)
-    for former_ids, expected_cost in (((), 0), ((3,), cost)):
-        config = replace(config, learning=replace(config.learning, former_hospital_ids=former_ids))
-        settings = add_former_ids(config)
-        budget = HospitalBudget(settings, None, 11, open_ledger(config))
-        log.start_session(budget, (11, *settings.former_hospital_ids))
-        assert budget.ledger.get_lifetime_cost() == pytest.approx(expected_cost)
+    log.start_session(first).ledger.store_changes()
+    assert second.refresh_ledger("default") and not second.refresh_ledger("default")
+    second.reserve_round(next_model.progress)
+
+
+def test_admission_that_another_federation_overtakes_is_refused(load_site, monkeypatch):
+    first, second = (start_daemon(load_site(name), CostLog()) for name in ("first", "second"))
+
+    def admit_other_job_first(*arguments, cover_dataset=second.ledger.cover_dataset):
+        first.reserve_round(create_model(JOB).progress)
+        cover_dataset(*arguments)
+
+    monkeypatch.setattr(second.ledger, "cover_dataset", admit_other_job_first)
+    with pytest.raises(JobRefusedError, match="lifetime_epsilon"):
+        second.reserve_round(create_model(JOB).progress)
+
+
+def test_second_federation_neither_ends_nor_releases_a_running_job(load_site):
+    model = (log := CostLog()).start_job(JOB)
+    start_daemon(load_site("first"), log).reserve_round(model.progress)
+    start_daemon(load_site("second"), CostLog()).ledger.store_changes()
+    assert confirm_charges(load_site("second"), (), print) == 0
+    with pytest.raises(PadsumError, match="open in another federation"):
+        confirm_charges(load_site("second"), [model.job_id], print)
+    assert open_ledger(load_site("second")).get_lifetime_cost() == model.progress.budget
+    # `site confirm-ledger` of 0.5.0 has done this.
+    (ledger := open_ledger(load_site("second"))).update_account(model.job_id, JobAccount.confirm_charges)
+    ledger.flush()
+    start_daemon(load_site("first"), log).reserve_round(model.progress)
 
 
 @pytest.mark.parametrize("kept", ["data directory", "bundle", "data set"])

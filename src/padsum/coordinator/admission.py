@@ -163,11 +163,12 @@ def check_cohort(job: JobSpec, roster_ids: Set[int], policy: Policy) -> list[str
 def check_cohort_differences(job: JobSpec, other_jobs: Iterable[JobSpec], roster_ids: Set[int]) -> None:
     """Without noise, the difference of two sums for one model is the sum over the hospitals that only one has.
 
-    Hospitals enforce this themselves, also against jobs that the leader no longer serves.
+    Hospitals enforce this themselves, also against jobs that the leader no longer serves, and the earlier members of a
+    default cohort.
     """
     cohort_ids = select_cohort(job, roster_ids)
     for other in () if job.privacy.enabled else other_jobs:
-        count = len(cohort_ids ^ select_cohort(other, roster_ids))
+        count = len(cohort_ids ^ (other.cohort_ids or roster_ids))
         if not other.privacy.enabled and 0 < count < MIN_HONEST_PARTICIPANTS:
             raise ConfigError(
                 f"this job and job {other.name!r} have privacy.enabled=false, and their cohorts differ by {count} "

@@ -1,52 +1,43 @@
 """The copies of a site's privacy ledger: one in the bundle outlives `data/`, and one in each data set outlives both.
 
-The lifetime budget belongs to the patients, so a new bundle takes over every ledger that has covered its data sets.
+The lifetime budget belongs to the patients, so a bundle takes over every ledger that covers its data sets.
 """
 
-import itertools
 import logging
 import os
 import threading
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Container, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 import msgspec
 from msgspec.structs import replace
 
-from padsum.config.nodes import HospitalConfig, read_latest_roster
+from padsum.config.nodes import HospitalConfig
 from padsum.config.site import SiteSettings, get_dataset_directories, read_site_settings
 from padsum.datasets.dataset import LEDGER_DIRECTORY_NAME
-from padsum.errors import ConfigError, PadsumError, check_format_version
+from padsum.errors import ConfigError, PadsumError
+from padsum.hospital.other_ledgers import CopyReader, DatasetCopy, merge_foreign_account, merge_peer_account
+from padsum.learning.cohorts import Membership
 from padsum.learning.job import DEFAULT_DATASET_NAME
 from padsum.learning.privacy.accounts import JobAccount, PatientSelection
-from padsum.learning.privacy.ledger import FORMAT_VERSION, LEDGER_NAME, PrivacyLedger, StoredLedger, read_ledger_file
+from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.settings import LearningSettings
-from padsum.storage import create_directory, encode_with_checksum, list_directory, path_exists, write_durably
+from padsum.storage import create_directory, encode_with_checksum, path_exists, write_durably
 
 BUNDLE_COPY_NAME: Final = "privacy-ledger-copy.json"
 
 logger = logging.getLogger(__name__)
 
 
-class _DatasetCopy(StoredLedger, forbid_unknown_fields=True):
-    """The IDs below `next_hospital_id` had been issued in the federation when this hospital first used the data set."""
-
-    federation_id: str
-    hospital_id: int
-    next_hospital_id: int
-
-    @property
-    def file_name(self) -> str:
-        return f"{self.federation_id}-hospital-{self.hospital_id}.json"
-
-
 class _CopyWriter:
     """This hospital's copy in one data set."""
 
-    def __init__(self, directory: Path, copy: _DatasetCopy) -> None:
+    def __init__(self, reader: CopyReader, copy: DatasetCopy) -> None:
+        self.reader = reader
         self.copy = copy
-        self._directory = directory
+        self._directory = reader.directory
         self._lock = threading.Lock()
 
     def store_admissions(self, ledger: PrivacyLedger) -> None:
@@ -94,12 +85,31 @@ class _CoveringLedger(PrivacyLedger):
         return super().has_unstored_changes or self._copied_admissions != _list_admissions(self.accounts)
 
     def adopt_copies(self, dataset_directory: Path) -> Collection[int]:
-        own, earlier_copies = _read_copies(self._config, directory := dataset_directory / LEDGER_DIRECTORY_NAME)
-        self.selections.add_source(directory)
-        for copy in (own, *earlier_copies):
+        reader = CopyReader(self._config, dataset_directory / LEDGER_DIRECTORY_NAME)
+        own, copies = reader.read_own_copy(), reader.read_other_copies()
+        self.selections.add_source(reader.directory)
+        known_ids = {(own.federation_id, key) for key in self._config.learning.former_hospital_ids}
+        former_copies = [
+            copy for copy in copies if copy.precedes(own) or (copy.federation_id, copy.hospital_id) in known_ids
+        ]
+        for copy in (own, *former_copies):
             self.merge_accounts(copy.jobs)
-        self._writers.setdefault(dataset_directory, _CopyWriter(directory, own)).copy = own
-        return {copy.hospital_id for copy in earlier_copies if copy.federation_id == own.federation_id}
+        self._merge_copies(own, copies, (), Membership())
+        self._writers.setdefault(dataset_directory, _CopyWriter(reader, own)).copy = own
+        return {copy.hospital_id for copy in former_copies}
+
+    def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
+        if (writer := self._named_writers.get(name)) is not None:
+            self._merge_copies(writer.copy, writer.reader.read_other_copies(), started_job_ids, membership)
+
+    def list_foreign_jobs(self) -> Collection[str]:
+        return {
+            job_id
+            for writer in self._writers.values()
+            for copy in writer.reader.read_other_copies()
+            for job_id, account in copy.jobs.items()
+            if account.state == "open" and copy.federation_id != writer.copy.federation_id
+        }
 
     def name_datasets(self, directories: Mapping[str, Path]) -> None:
         self._named_writers = {name: self._writers[directory] for name, directory in directories.items()}
@@ -124,6 +134,25 @@ class _CoveringLedger(PrivacyLedger):
         for writer in self._named_writers.values():
             if writer.copy.jobs:
                 writer.store_accounts(self)
+
+    def _merge_copies(
+        self, own: DatasetCopy, copies: list[DatasetCopy], started_job_ids: Container[str], membership: Membership
+    ) -> None:
+        """The hospitals of a rehearsal admit each job before its first round, which is no cost to one another."""
+        former_ids = {*self.former_hospital_ids, *self._config.learning.former_hospital_ids}
+        peer_ids = {copy.hospital_id for copy in copies if copy.federation_id == own.federation_id} - former_ids
+        have_peers_left = bool(membership.hospital_ids) and peer_ids.isdisjoint(membership.hospital_ids)
+        for copy in copies:
+            if copy.federation_id != own.federation_id:
+                self.restore_accounts({key: partial(merge_foreign_account, item) for key, item in copy.jobs.items()})
+            elif copy.hospital_id in peer_ids:
+                self.restore_accounts(
+                    {
+                        job_id: partial(merge_peer_account, account)
+                        for job_id, account in copy.jobs.items()
+                        if have_peers_left or account.state == "closed" or job_id in started_job_ids
+                    }
+                )
 
 
 def list_dataset_directories(config: HospitalConfig) -> dict[str, Path]:
@@ -179,26 +208,3 @@ def _get_admission(account: JobAccount) -> tuple[str, float, dict[str, PatientSe
 
 def _list_admissions(accounts: Mapping[str, JobAccount]) -> dict[str, object]:
     return {job_id: _get_admission(account) for job_id, account in accounts.items() if account.state != "seen"}
-
-
-def _read_copies(config: HospitalConfig, directory: Path) -> tuple[_DatasetCopy, list[_DatasetCopy]]:
-    """Return this hospital's copy, which may be new, and those that it takes over.
-
-    Real sites never share a data set. So a federation in which two hospitals have used it, although both were enrolled
-    before either did, is a rehearsal, and its copies are not taken over.
-    """
-    next_hospital_id = read_latest_roster(config).roster.next_hospital_id
-    own = _DatasetCopy(FORMAT_VERSION, {}, config.federation_key.hex()[:16], config.hospital_id, next_hospital_id)
-    copies = {own.file_name: own}
-    for path in list_directory(directory, "*.json"):
-        copy = read_ledger_file(path, _DatasetCopy)
-        check_format_version(path, copy.format_version, FORMAT_VERSION)
-        copies[copy.file_name] = copy
-    ordered = sorted(copies.values(), key=lambda copy: (copy.federation_id, copy.hospital_id))
-    rehearsal_ids = {
-        first.federation_id
-        for first, second in itertools.pairwise(ordered)
-        if first.federation_id == second.federation_id and second.hospital_id < first.next_hospital_id
-    }
-    own = copies.pop(own.file_name)
-    return own, [copy for copy in copies.values() if copy.federation_id not in rehearsal_ids]

@@ -26,8 +26,12 @@ def confirm_charges(
             raise PadsumError(f"{error}; stop the hospital first") from None
         ledger, delta = open_ledger(config), config.learning.privacy.delta
         job_ids = [item if item in ledger.accounts else find_job_id(config, item) for item in job_references]
-        lines = []
-        for job_id in job_ids or ledger.accounts:
+        lines, foreign_ids = [], ledger.list_foreign_jobs()
+        if named_ids := [job_id for job_id in job_ids if job_id in foreign_ids]:
+            raise PadsumError(
+                f"job_id={named_ids[0]} is open in another federation, whose bundle alone has its charges"
+            )
+        for job_id in job_ids or [job_id for job_id in ledger.accounts if job_id not in foreign_ids]:
             account = ledger.get_account(job_id)
             before, after = (_format_cost(item, delta) for item in (account, account.confirm_charges()))
             if before != after or account.state == "uncertain":

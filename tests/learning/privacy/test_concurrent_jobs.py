@@ -24,10 +24,13 @@ SIGNER = create_operator_signer()
 
 
 def create_site(roster_size=40, **settings):
-    members = tuple(Member(key, f"hospital-{key}", bytes([key]) * 32) for key in range(roster_size))
-    site = build_contributor(**settings).site
-    site.set_trust(AUTHORITY.certificate, Roster("test", 1, members, (), roster_size))
+    set_members(site := build_contributor(**settings).site, range(roster_size))
     return site
+
+
+def set_members(site, hospital_ids):
+    members = tuple(Member(key, f"hospital-{key}", bytes([key]) * 32) for key in hospital_ids)
+    site.set_trust(AUTHORITY.certificate, Roster("test", 1, members, (), max(hospital_ids) + 1))
 
 
 def create_job(job_number=1, **fields):
@@ -78,6 +81,34 @@ def test_jobs_without_privacy_need_equal_or_very_different_cohorts(hospital_ids,
     upload_update(Contributor(site), create_job(hospital_ids=hospital_ids))
     with nullcontext() if is_accepted else pytest.raises(JobRefusedError, match="differs by only"):
         upload_update(Contributor(site), create_job(privacy=NO_PRIVACY, hospital_ids=hospital_ids))
+
+
+@pytest.mark.parametrize("is_admitted_before", [False, True])
+@pytest.mark.parametrize(
+    ("first_ids", "member_ids"), [(None, range(41)), (None, range(1, 40)), (range(40), range(1, 40))]
+)
+def test_change_of_the_roster_changes_the_cohort_of_the_next_job(first_ids, member_ids, is_admitted_before):
+    site, first = (
+        create_site(privacy=NO_PRIVACY),
+        create_job(privacy=NO_PRIVACY, hospital_ids=first_ids and tuple(first_ids)),
+    )
+    upload_update(running := Contributor(site), first)
+    second, contributor = create_job(privacy=NO_PRIVACY), Contributor(site)
+    contribution = contributor.compute(second) if is_admitted_before else None
+    set_members(site, member_ids)
+    with pytest.raises(JobRefusedError, match="differs by only 1 hospitals"):
+        contributor.encode(contribution or contributor.compute(second), second)
+    upload_update(running, advance_model(first))
+
+
+def test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade():
+    site = create_site(privacy=NO_PRIVACY)
+    site.budget.ledger.merge_accounts({"ab": JobAccount("closed", is_unprotected=True)})
+    site.budget.synchronize_costs({})
+    Contributor(site).check_job(create_job(privacy=NO_PRIVACY))
+    set_members(site, range(41))
+    with pytest.raises(JobRefusedError, match="differs by only 1 hospitals"):
+        Contributor(site).check_job(create_job(privacy=NO_PRIVACY))
 
 
 def open_long_ledger(path, job_count):

@@ -113,6 +113,40 @@ def test_site_without_a_record_reads_only_the_import_that_the_log_names(tmp_path
         assert compute_split_costs(tmp_path, FIRST_DATASET, model, logged_ids)[1:] == [0, 0]
 
 
+@pytest.mark.parametrize("record", ["lost", "damaged", "old"])
+def test_running_site_remembers_the_patients_of_a_record_that_is_no_longer_intact(tmp_path, record):
+    model, contributor = create_model(build_job()), build_contributor(tmp_path, dataset=FIRST_DATASET)
+    upload_update(contributor, model)
+    content = (path := get_record_path(tmp_path, model.job_id)).read_bytes()
+    contributor.site.datasets = {"default": select_dataset([*range(20), *range(40, 50)])}
+    upload_update(contributor, model := advance_model(model))
+    path.unlink()
+    if record != "lost":
+        path.write_bytes(content if record == "old" else content[:-1] + b"\x07")
+    for _ in range(2):
+        contributor.site.datasets = {"default": select_dataset(test=range(30, 50))}
+        with pytest.raises(JobRefusedError, match="spent twice"):
+            contributor.compute(model)
+    contributor.site.datasets = {"default": select_dataset([*range(20), *range(40, 60)])}
+    upload_update(contributor, model)
+
+
+def test_charges_that_neither_a_record_nor_the_log_traces_count_for_every_split(tmp_path, model):
+    charged_cost = build_contributor(tmp_path).ledger.get_account(model.job_id).charged_cost
+    get_record_path(tmp_path, model.job_id).unlink()
+    costs = compute_split_costs(tmp_path, select_dataset(range(30, 40), test=range(20)), model)
+    assert costs == [charged_cost] * 3 and charged_cost > 0
+
+
+def test_refusal_does_not_say_how_the_records_have_changed(tmp_path, model):
+    texts = set()
+    for dataset in (select_dataset(range(18), test=range(18, 20)), select_dataset(range(18), test=range(30, 42))):
+        with pytest.raises(JobRefusedError) as error:
+            compute_split_costs(tmp_path, dataset, model)
+        texts.add(str(error.value))
+    assert len(texts) == 1
+
+
 def test_old_record_accepts_only_logged_imports(tmp_path, model):
     old_record = get_record_path(tmp_path, model.job_id).read_bytes()
     extended, moved = select_dataset([*range(20), *range(40, 50)]), select_dataset(test=range(30, 50))

@@ -1,7 +1,7 @@
 """What one job has cost one site, and the rules by which that changes."""
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Final, Literal, get_args
 
 import msgspec
@@ -73,7 +73,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     accepted: JobRevision = JobRevision()
     has_trained: bool = False  # Until then, all of the train split's cost is that of the feature statistic.
     statistic_roster: RosterCounts | None = None  # At the first reservation for the feature statistic.
-    cohort_ids: tuple[int, ...] | None = None  # The signed ones of an unprotected job.
+    cohort_ids: tuple[int, ...] | None = None  # All that have been in the cohort of an unprotected job.
     selections: dict[SelectionId, PatientSelection] = {}
     has_unknown_selection: bool = False
     restore_count: Count = 0
@@ -105,9 +105,17 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def add_selection(self, selection_id: str, selection: PatientSelection) -> "JobAccount":
         return replace(self, selections=self._get_charged_selections() | {selection_id: selection})
 
+    def add_cohort(self, hospital_ids: Iterable[int]) -> "JobAccount":
+        return replace(self, cohort_ids=tuple(sorted({*(self.cohort_ids or ()), *hospital_ids})))
+
+    def charge_all_splits(self) -> "JobAccount":
+        """Any patient may have borne the highest charge, in another split."""
+        return replace(self, costs=dict.fromkeys(get_args(Split), self.charged_cost))
+
     def may_exceed(self, earlier: "JobAccount") -> bool:
         """Return whether the job may cost a patient more than in `earlier`."""
-        has_more_patients = self.secret_id != earlier.secret_id or self.selections != earlier.selections
+        has_other_patients = self.secret_id != earlier.secret_id or self.selections != earlier.selections
+        has_more_patients = has_other_patients and bool(earlier.secret_id)  # Without one, it has counted for all.
         return self.committed_cost > earlier.committed_cost or (has_more_patients and self.committed_cost > 0)
 
     def expire_admissions(self) -> "JobAccount":
@@ -166,7 +174,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             max(self.accepted, other.accepted),
             self.has_trained or other.has_trained,
             min(filter(None, (self.statistic_roster, other.statistic_roster)), default=None),
-            self.cohort_ids or other.cohort_ids,
+            self.cohort_ids if other.cohort_ids is None else self.add_cohort(other.cohort_ids).cohort_ids,
             self._merge_selections(other),
             self.has_unknown_selection or other.has_unknown_selection,
             max(self.restore_count, other.restore_count),

@@ -47,10 +47,10 @@ _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
 _MAX_STORED_LIMIT: Final = 1e30  # In place of an infinite one.
 
+# These depend on the records, so only the local log has them.
 _CHANGE_TEXTS: Final = {
     "moved": "gives images another split or patient",
     "unknown": "has new patients who may be removed ones in another split",
-    "kept": "no record shows that its patients have kept their splits",
 }
 
 logger = logging.getLogger(__name__)
@@ -74,6 +74,8 @@ class _JobState:
     selected: SelectedPatients | None = None  # Those of the last reservation, or None for every patient.
     audited_admission: tuple[float, str] | None = None
     has_all_charges: bool = False
+    # Those that the data set's copy had when this process last read the other ledgers there.
+    published_selections: Mapping[str, PatientSelection] | None = None
     listed_ids: tuple[int, ...] = ()
     # The uploads on the version with `attempted_round_count` rounds.
     attempted_round_count: int | None = None
@@ -83,7 +85,7 @@ class _JobState:
 class HospitalBudget:
     """Every `progress` must be verified against its signed job.
 
-    Only `bind_patients`, `reserve_round` and the ledger's own methods write to disk.
+    Only `bind_patients`, `reserve_round`, `refresh_ledger` and the ledger's own methods use the disk.
     """
 
     def __init__(
@@ -106,6 +108,7 @@ class HospitalBudget:
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
         self._lost_job_ids: list[str] = []
+        self._started_job_ids: set[str] = set()  # Those that have closed a round, or have ended.
         # Two admissions at once could give the same budget of a patient to both jobs.
         self._admission_lock = threading.Lock()
 
@@ -122,11 +125,19 @@ class HospitalBudget:
                     logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the log", job_id)
             changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
         self.ledger.restore_accounts(changes)
+        self._record_unknown_cohorts()
+        self._started_job_ids.update(key for key, item in logged_jobs.items() if item.budget or item.state != "open")
         self._lost_job_ids = [job_id for job_id, logged in logged_jobs.items() if logged.state == "lost"]
         for job_id, old in old_accounts.items():
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
                 self._jobs[job_id].patients = self._jobs[job_id].selected = None
+
+    def refresh_ledger(self, dataset_name: str) -> bool:
+        """Read what other daemons have admitted on a data set, and return whether that has changed an account."""
+        accounts = self.ledger.accounts
+        self.ledger.refresh_copies(dataset_name, frozenset(self._started_job_ids), self.membership)
+        return self.ledger.accounts is not accounts
 
     def restore_attempts(self, progress: JobProgress, closed_round_count: int) -> None:
         """An earlier process may have uploaded in each round closed since this version, and in one that was open."""
@@ -173,14 +184,16 @@ class HospitalBudget:
             return
         job, logged_import_ids = self._jobs[progress.job_id], tuple(map(get_import_revision, logged_import_ids))
         if job.patients is None or job.patients.import_id != dataset.revision:
-            job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset)
+            job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset, job.patients)
+            if text := _CHANGE_TEXTS.get(job.patients.change):
+                logger.warning("job_id=%s: the import with revision=%s %s", progress.job_id, dataset.revision, text)
         change, recorded_ids, listed_ids = job.patients.change, set(job.patients.import_ids), set(job.listed_ids)
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
         former_ids = listed_ids - {self._hospital_id}
         untraced_hospital_ids = former_ids if recorded_ids else listed_ids
         is_record_complete = recorded_ids.issuperset(logged_import_ids) and not untraced_hospital_ids
         is_import_read = dataset.revision in logged_import_ids
-        if former_ids and change == "kept" and not is_import_read:
+        if former_ids and not is_import_read:
             raise JobRefusedError(
                 f"this job has read hospital IDs {sorted(former_ids)}, which learning.former_hospital_ids names as "
                 "this site, so its patients' budget could be spent twice; if they were other sites, delete them there, "
@@ -189,10 +202,14 @@ class HospitalBudget:
             )
         if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
-                f"{describe_dataset(progress.job.dataset)} is another import than this job has read, and "
-                f"{_CHANGE_TEXTS[change]}, so their budget could be spent twice; restore the earlier data set, or "
-                "await the next job"
+                f"{describe_dataset(progress.job.dataset)} is another import than this job has read, and no record "
+                "rules out that it gives images another split or patient, so their budget could be spent twice; "
+                "restore the earlier data set, or await the next job"
             )
+        if not (recorded_ids or is_import_read) and self.ledger.get_account(progress.job_id).charged_cost:
+            # The record is lost, and a round that the log does not have yet may list an upload from another import.
+            self.ledger.update_account(progress.job_id, JobAccount.charge_all_splits)
+            self.ledger.store_changes()
         job.patients.store_rows()
 
     def get_selection_id(self, job_id: str) -> str:
@@ -244,11 +261,14 @@ class HospitalBudget:
 
     def check_admission(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> None:
         if self.ledger.get_account(progress.job_id).state in ("uncertain", "closed"):
-            raise JobRefusedError(f"job_id={progress.job_id} has ended, and this hospital has closed its account")
+            raise JobRefusedError(
+                f"job_id={progress.job_id} has ended, and this hospital has closed its account; or the job has read "
+                "its data set under another hospital ID, which learning.former_hospital_ids lacked"
+            )
         if reason := self.find_shortage(progress, scope):
             raise JobRefusedError(reason)
         if not progress.job.privacy.enabled and self.ledger.get_account(progress.job_id).state == "seen":
-            self._check_unprotected_cohort(progress.job.hospital_ids)
+            self._check_unprotected_cohort(progress)
 
     def reserve_round(
         self, progress: JobProgress, upload_count: int = 1, dataset: Dataset | None = None
@@ -266,6 +286,15 @@ class HospitalBudget:
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
         self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
         self.ledger.cover_dataset(progress.job.dataset, progress.job_id)
+        # Each daemon writes its admission and then reads the others', so of two at the same time one sees the other.
+        job, selections = self._jobs[progress.job_id], self.ledger.get_account(progress.job_id).selections
+        if job.published_selections != selections:
+            self.refresh_ledger(progress.job.dataset)
+            job.published_selections = selections
+            if self.get_selection_id(progress.job_id) not in self.list_admissions(
+                progress, get_job_scope(progress.job, dataset)
+            ):
+                return self.reserve_round(progress, upload_count, dataset)
         return selected
 
     def get_weight(self, progress: JobProgress) -> float:
@@ -307,6 +336,7 @@ class HospitalBudget:
                 )
             weight = min(weight, weight_limit / 2 if is_repeat else weight_limit)
         if not progress.job.privacy.enabled:
+            self.ledger.update_account(job_id, partial(self._add_unprotected_cohort, progress))
             return weight
         cost = max(weight * max(weight, progress.min_charged_weight) * progress.max_round_cost, cost_floor)
         if progress.kind == "centering":
@@ -322,16 +352,30 @@ class HospitalBudget:
         self.record_event(UploadCharged(job_id, progress.split, cost))
         return weight
 
-    def _check_unprotected_cohort(self, signed_ids: tuple[int, ...] | None) -> None:
+    def _add_unprotected_cohort(self, progress: JobProgress, account: JobAccount) -> JobAccount:
+        """A change of the roster after the job's first round is like a dropout, and does not end the job."""
+        if not progress.round_count:
+            self._check_unprotected_cohort(progress)
+        return account.add_cohort(self.membership.select_cohort(progress.job.hospital_ids))
+
+    def _record_unknown_cohorts(self) -> None:
+        """Up to 0.5.0, an account did not name the members of a default cohort. Each ID so far may have been one."""
+        issued_ids = range(self.membership.next_hospital_id)
+        for job_id, account in self.ledger.accounts.items() if issued_ids else ():
+            if account.is_unprotected and account.cohort_ids is None:
+                self.ledger.update_account(job_id, lambda item: item.add_cohort(issued_ids))
+
+    def _check_unprotected_cohort(self, progress: JobProgress) -> None:
         """Without noise, the difference of two jobs' sums can be the exact sum over the hospitals in only one of them.
 
         Such a hospital never sees the other job, so the common members protect it.
         """
-        cohort_ids = self.membership.select_cohort(signed_ids)
+        cohort_ids = self.membership.select_cohort(progress.job.hospital_ids)
         for job_id, account in self.ledger.accounts.items():
-            if not account.is_unprotected:
+            if not account.is_unprotected or job_id == progress.job_id:
                 continue
-            difference_size = len(cohort_ids ^ self.membership.select_cohort(account.cohort_ids))
+            other_ids = range(self.membership.next_hospital_id) if account.cohort_ids is None else account.cohort_ids
+            difference_size = len(cohort_ids.symmetric_difference(other_ids))
             if 0 < difference_size < MIN_HONEST_PARTICIPANTS:
                 raise JobRefusedError(
                     f"job.privacy.enabled=false, and job.hospital_ids differs by only {difference_size} hospitals from "
@@ -361,6 +405,10 @@ class HospitalBudget:
             selected = next(filter(None, map(self.ledger.selections.load_selection, selection_ids)), None)
         is_new = not selection_ids if scope == EVERY_PATIENT else selected is None
         with self._admission_lock if is_new else nullcontext():
+            if is_new:
+                if progress.closed_round_count:
+                    self._started_job_ids.add(progress.job_id)
+                self.refresh_ledger(progress.job.dataset)
             # A restoration during the selection expires it, so the count is read first.
             restore_count = self.ledger.get_account(progress.job_id).restore_count
             limit = min(compute_lifetime_limit(self._settings), _MAX_STORED_LIMIT)
@@ -410,7 +458,7 @@ class HospitalBudget:
             roster = self.membership.count_enrollments(progress.job.hospital_ids)
             account = replace(account, statistic_roster=account.statistic_roster or roster)
         if is_unprotected:
-            account = replace(account, cohort_ids=progress.job.hospital_ids)
+            account = self._add_unprotected_cohort(progress, account)
         return replace(account, state="open", budget=budget, is_unprotected=account.is_unprotected or is_unprotected)
 
     def _count_attempts(self, progress: JobProgress) -> int:

@@ -1,7 +1,7 @@
 """A hospital's durable record of each job's privacy account."""
 
 import threading
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from functools import cache, partial
 from operator import attrgetter
 from pathlib import Path
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from padsum.errors import PadsumError, check_format_version
 from padsum.journaled_file import JournaledFile, get_journal_path, read_journal
+from padsum.learning.cohorts import Membership
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
 from padsum.learning.privacy.lifetime import LifetimeCosts
 from padsum.learning.privacy.selections import SelectionStore, compute_highest_cost
@@ -44,7 +45,7 @@ class PrivacyLedger:
     `path=None` nothing is stored, which suits simulations only. `hospital_ids` are all that the site has had.
 
     `reserve_cost`, `cover_dataset`, `store_changes` and `flush` write to disk, and `get_lifetime_cost` reads the
-    files of `selections`. The other methods do no I/O.
+    files of `selections`. `adopt_copies` and `refresh_copies` read other ledgers. The other methods do no I/O.
     """
 
     def __init__(self, path: Path | None, copy_path: Path | None = None, hospital_ids: Collection[int] = ()) -> None:
@@ -130,6 +131,13 @@ class PrivacyLedger:
 
     def name_datasets(self, directories: Mapping[str, Path]) -> None:
         """Set the data sets for `cover_dataset`, after `adopt_copies` of each."""
+
+    def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
+        """Take over the other ledgers in the data set `name` again, if this ledger keeps a copy there."""
+
+    def list_foreign_jobs(self) -> Collection[str]:
+        """Return the jobs that another federation has open on one of the data sets."""
+        return ()
 
     def cover_dataset(self, name: str, job_id: str) -> None:
         """Durably record the job's admission in the data set `name`, if this ledger keeps a copy there."""

@@ -4,7 +4,6 @@ Each split has the whole budget, and each patient a sensitivity of 1. Both hold 
 A data set need not identify its patients, so a row is recognized by a digest of its features.
 """
 
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal
 
@@ -44,16 +43,19 @@ def get_record_path(data_directory: Path, job_id: str) -> Path:
 
 
 class PatientRecord:
-    """One job's record at `path`, and the `change` from it to `dataset`. A damaged file counts as none."""
+    """One job's record at `path`, and the `change` from it to `dataset`.
 
-    def __init__(self, path: Path, dataset: Dataset) -> None:
+    `earlier` is this process's last object for the job, and takes precedence over the file, which may have been lost or
+    replaced since. Without either, `import_ids` is empty. A damaged file counts as none.
+    """
+
+    def __init__(self, path: Path, dataset: Dataset, earlier: "PatientRecord | None" = None) -> None:
         self._path = path
+        self._stored: _StoredPatients | None = (earlier and earlier._stored) or _read_record(path)
         self.import_id = dataset.revision
         self.change: PatientChange = "kept"
         rows, fractions = _describe_rows(dataset), dataset.split_fractions
-        stored, removed_rows = _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions), rows[:0]
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
+        stored, removed_rows = self._stored or _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions), rows[:0]
         if stored.rows != rows.tobytes():
             old_rows = np.frombuffer(stored.rows, _ROW_TYPE)
             self.change, removed_rows = _compare_rows(old_rows, rows)
@@ -71,7 +73,14 @@ class PatientRecord:
         """Make the data set the one that later imports are compared with. `change` must be "kept"."""
         if self._unstored is not None:
             write_durably(self._path, encode_with_checksum(self._unstored, msgspec.msgpack))
-            self.import_ids, self._unstored = self._unstored.import_ids, None
+            self.import_ids, self._stored, self._unstored = self._unstored.import_ids, self._unstored, None
+
+
+def _read_record(path: Path) -> _StoredPatients | None:
+    try:
+        return decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
 
 
 def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
