@@ -109,6 +109,16 @@ async def test_recovery_ends_all_started_jobs_and_no_lost_model_delays_a_queued_
     assert log.state.jobs[lost_id].version.digest == lost_digests[2] and queued_id not in costs
 
 
+async def test_discarded_queued_job_may_have_run(log):
+    job_id = await log.start_job("a", "queued")
+    log.blobs.delete_blobs([digest := log.state.jobs[job_id].version.digest])
+    await log.force_recovery()
+
+    await log.end_jobs(ModelLoss((), (digest,)))
+
+    assert (get_result(log, job_id), log.state.privacy_costs.jobs[job_id].state) == (("stopped", b""), "lost")
+
+
 @pytest.mark.parametrize(
     ("is_start_committed", "remaining_count", "has_model"), [(True, 0, False), (True, 1, True), (False, 0, True)]
 )

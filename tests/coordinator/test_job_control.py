@@ -1,4 +1,5 @@
 import asyncio
+import math
 from unittest import mock
 
 import pytest
@@ -77,6 +78,7 @@ async def test_queued_job_survives_a_forced_recovery_and_starts_once_the_log_is_
         first, second = await start_job(control), await start_job(control)
     memory_log.apply_body(log.LogRecovered(1000, is_forced=True))
     async with run_term(memory_log, is_verified := mock.Mock(return_value=False), max_active_jobs=1) as control:
+        report_budgets(control, math.inf)
         await set_status(control, first, "stopped")
         await control.change_job(requests.ScheduleJob(second.job_id, weight=2), lambda: True)
         assert is_verified.called and list_statuses(control) == ["stopped", "queued"]

@@ -204,7 +204,7 @@ async def test_first_recovery_ends_a_job_that_only_the_upgrade_has_stopped(statu
     async def find_ended_job():
         (job,), archive = await log.list_jobs(), mock.AsyncMock(**{"find_recoverable_model.return_value": log.model})
         archive.job_index.get_job = lambda _: mock.Mock(info=job)
-        summary = mock.Mock(outcomes=await predict_outcomes(archive, log.state, log.state))
+        summary = mock.Mock(outcomes=await predict_outcomes(archive, log.state, log.state), witnessed_job_ids=set())
         return next(iter(RecoveryPlan(summary, [summary]).ended_jobs), None)
 
     log = OldLog(status)

@@ -33,6 +33,7 @@ class MemoryLog:
     is_lost = is_handing_over = is_drained = False
     pending_change_count = 0
     model_problem = None
+    witnessed_job_ids = frozenset()
 
     def __init__(self):
         self.state, self.entries, self.blobs, self.gates = log.LogState(), [], {}, {}
@@ -87,7 +88,7 @@ async def run_term(memory_log, is_log_verified=lambda: True, **settings):
     leader = Leader(1, memory_log.state, {}, {}, POLICY, settings, 0.0)
     term = LeaderTerm(leader, memory_log, memory_log, mock.Mock(), settings, "coordinator-0", [], loading.errors)
     archive = mock.AsyncMock(**{"list_jobs.return_value": []})
-    control = JobControl(term, archive, POLICY, settings, is_log_verified)
+    control = JobControl(term, archive, POLICY, settings, is_log_verified, lambda: memory_log.witnessed_job_ids)
     task = asyncio.create_task(term.run(loading.serve_jobs(term), control.run()))
     try:
         yield control

@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
+from padsum.coordinator import lost_starts
 from padsum.coordinator.archive import Archive, find_last_model
 from padsum.coordinator.maintenance_requests import ModelLoss
 from padsum.coordinator.models import ModelStore
@@ -17,8 +18,6 @@ from padsum.protocol.log import (
     CostsMigrated,
     JobChanged,
     JobScheduled,
-    JobState,
-    LogRecovered,
     LogState,
     RoundAbandoned,
 )
@@ -59,16 +58,12 @@ async def end_interrupted_jobs(
             raise error
 
 
-def _is_recovered(job: JobState) -> bool:
-    return job.version_entry is not None and isinstance(job.version_entry.body, LogRecovered)
-
-
 def _may_end(state: LogState, job_id: str, loss: ModelLoss) -> bool:
     """Return False if no model is needed to see that the job stays as it is."""
     job, costs = state.jobs[job_id], state.privacy_costs.jobs
     if job.status == "queued" or not job.version.digest:
-        return _is_recovered(job) and job.version.digest in loss.discarded_digests
-    if not _is_recovered(job):
+        return lost_starts.is_recovered(job) and job.version.digest in loss.discarded_digests
+    if not lost_starts.is_recovered(job):
         return job_id not in costs
     is_lost = job.status != "stopped" and (job_id not in costs or costs[job_id].state == "lost")
     return job.is_active or is_lost or job_id == state.latest_job_id
@@ -77,7 +72,7 @@ def _may_end(state: LogState, job_id: str, loss: ModelLoss) -> bool:
 async def _end_job(
     leadership: RoundLeadership, state: LogState, job_id: str, models: ModelStore, archive: Archive
 ) -> None:
-    is_recovered = _is_recovered(job := state.jobs[job_id])
+    is_recovered = lost_starts.is_recovered(job := state.jobs[job_id])
     try:
         history = await models.get_history(state, job_id)
         model, is_stored = history.model if history else None, True
@@ -96,6 +91,8 @@ async def _end_job(
         await leadership.commit(CostsMigrated(costs))
     for round_id in job.active_round_ids:
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job", job_id=job_id))
+    if job.status == "queued":
+        await leadership.commit(lost_starts.build_lost_costs(job_id))
     if model is None:
         await leadership.commit(JobChanged("stopped", b"", False, job_id))
     elif job.status != "stopped" or not is_stored or job_id == UNNAMED_JOB_ID:

@@ -6,12 +6,12 @@ A change waits only for the rounds and the other changes of its own job.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Set
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from padsum.coordinator import requests
+from padsum.coordinator import lost_starts, requests
 from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import copy_logged_costs, summarize_job
@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 
 class JobControl:
-    """Belongs to one term. No queued job starts until `is_log_verified`."""
+    """Belongs to one term. No queued job starts until `is_log_verified`, and none that may have run already."""
 
     def __init__(
         self,
@@ -42,12 +42,14 @@ class JobControl:
         policy: Policy,
         settings: RoundSettings,
         is_log_verified: Callable[[], bool],
+        collect_witnessed_ids: Callable[[], Set[str]],
     ) -> None:
         self.term = term
-        self._archive = archive
+        self._archive, self._policy = archive, policy
         self._admission = Admission(term.leader, policy, settings)
         self._max_active_count = settings.max_active_jobs
         self._is_log_verified = is_log_verified
+        self._collect_witnessed_ids = collect_witnessed_ids
         self._reserved_number = 0
         # The numbers of the jobs whose first commit this term has begun.
         self._used_numbers: set[int] = set()
@@ -55,13 +57,16 @@ class JobControl:
         self._pending_statuses: dict[str, JobStatus] = {}
 
     async def run(self) -> None:
-        """Start queued jobs, pause failing ones and share feature statistics, until cancelled."""
+        """Start or end queued jobs, pause failing ones and share feature statistics, until cancelled."""
         changes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             while True:
                 changes = {job_id: task for job_id, task in changes.items() if not task.done()}
                 for job_id in sorted(self.term.failing_job_ids - changes.keys()):
                     changes[job_id] = tasks.create_task(_retry_change(self._pause_failing_job, job_id))
+                for job_id in self._list_lost_starts():
+                    if job_id not in changes:
+                        changes[job_id] = tasks.create_task(_retry_change(self._end_lost_start, job_id))
                 if (next_id := self._find_startable_job()) is not None and next_id not in changes:
                     changes[next_id] = tasks.create_task(_retry_change(self._start_queued_job, next_id))
                 for job_id in sorted(find_statistic_sources(self.term.leader.jobs).keys() - changes.keys()):
@@ -182,7 +187,26 @@ class JobControl:
 
     def _find_startable_job(self) -> str | None:
         job_id = next((key for key, job in self.term.leader.state.jobs.items() if job.status == "queued"), None)
-        return job_id if job_id is not None and self._has_free_slot() and self._is_log_verified() else None
+        if job_id is None or not self._has_free_slot() or not self._is_log_verified():
+            return None
+        return None if self._may_have_run(job_id) else job_id
+
+    def _may_have_run(self, job_id: str) -> bool:
+        return lost_starts.may_have_run(self.term.leader, self._policy, job_id, self._collect_witnessed_ids())
+
+    def _list_lost_starts(self) -> list[str]:
+        leader = self.term.leader
+        job_ids = [key for key, job in leader.state.jobs.items() if lost_starts.is_recovered_in_queue(job)]
+        if not job_ids or not self._is_log_verified():
+            return []
+        witnessed_ids = self._collect_witnessed_ids()
+        return [job_id for job_id in job_ids if lost_starts.has_lost_start(leader, job_id, witnessed_ids)]
+
+    async def _end_lost_start(self, job_id: str) -> None:
+        async with self.term.quiesce_job(job_id):
+            if job_id in self._list_lost_starts():
+                await self._set_status(job_id, "stopped")
+                logger.warning("stopped: the job has run in the log that a recovery has lost", extra={"job_id": job_id})
 
     async def _start_queued_job(self, job_id: str) -> None:
         async with self.term.lock_job(job_id):
@@ -219,6 +243,8 @@ class JobControl:
                 f"job {job.name!r} is {job.status}; queued jobs start by themselves, in order, while fewer than "
                 f"rounds.max_active_jobs={self._max_active_count} are running or paused"
             )
+        if job_id not in self.term.leader.state.privacy_costs.jobs and self._may_have_run(job_id):
+            await self.term.commit_change(lost_starts.build_lost_costs(job_id))
         try:
             model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
         except PadsumError as error:
@@ -234,6 +260,10 @@ class JobControl:
 
     async def _update_job(self, job_id: str, request: requests.UpdateJob) -> list[str]:
         job = self._require_job(job_id)
+        # The update would replace the version by which the log shows that the job precedes the recovery.
+        if self._may_have_run(job_id):
+            reason = lost_starts.describe_awaited_hospitals(self.term.leader, self._policy, job_id)
+            raise JobStateError(reason or f"job {job.name!r} has run before `padsum recover`; start a new one")
         model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
         is_neutral = has_settings(model.progress, request.signed_job.decode_statement().job)
         if job.status is None or (job.status == "stopped" and not is_neutral):

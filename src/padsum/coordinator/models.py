@@ -108,7 +108,7 @@ def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalMo
         # The signature of an earlier release covers other initial parameters, so the job needs a new one.
         with contextlib.suppress(ConfigError):
             return create_signed_model(signed_job)
-    return create_model(set_default_label_policy(job))
+    return create_model(set_default_label_policy(job), cluster_version=config.roster.cluster_version)
 
 
 async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader) -> ModelHistory:

@@ -122,7 +122,12 @@ class OperatorService:
         if self._job_control is None or self._job_control.term is not term:
             config, replica = self._config, self._replica
             self._job_control = JobControl(
-                term, self.archive, config.policy, config.rounds, lambda: replica.get_unverified_reason() is None
+                term,
+                self.archive,
+                config.policy,
+                config.rounds,
+                lambda: replica.get_unverified_reason() is None,
+                replica.collect_witnessed_job_ids,
             )
         return self._job_control
 

@@ -212,6 +212,10 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnesses.observe_entry(hospital_id, entry)
         self._witnessed_job_ids[hospital_id] = job_ids
 
+    def collect_witnessed_job_ids(self) -> set[str]:
+        """Return the jobs of which a hospital has a model version."""
+        return set[str]().union(*self._witnessed_job_ids.values())
+
     def observe_roster_version(self, hospital_id: int, version: int) -> None:
         self._witnesses.observe_roster_version(hospital_id, version)
 
@@ -250,7 +254,7 @@ class RoundReplica(Replica[Entry, LogState]):
             wall_time=None if state.version_entry is None else state.version_entry.wall_time,
             round_id=state.version.round_id,
             unknown_entries=unknown_entries,
-            witnessed_job_ids=set[str]().union(*self._witnessed_job_ids.values()),
+            witnessed_job_ids=self.collect_witnessed_job_ids(),
         )
 
     async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:

@@ -50,6 +50,20 @@ class RecoveryPlan(Struct, frozen=True):
         return build_permit(self.kept.report, [summary.report for summary in self.summaries])
 
     @property
+    def witnessed_job_ids(self) -> set[str]:
+        """The jobs of which a hospital has shown a model version to any coordinator."""
+        return set[str]().union(*(summary.witnessed_job_ids for summary in self.summaries))
+
+    @property
+    def outcomes(self) -> list[JobOutcome]:
+        """Those of `kept`. The leader also ends a queued job that has started in the lost entries."""
+        started_ids = self.witnessed_job_ids
+        return [
+            replace(item, is_ended=True) if item.job.status == "queued" and item.job.job_id in started_ids else item
+            for item in self.kept.outcomes
+        ]
+
+    @property
     def discarded_jobs(self) -> list[JobInfo]:
         """The jobs of which no model remains."""
         return [outcome.job for outcome in self.kept.outcomes if not outcome.has_model]
@@ -59,7 +73,7 @@ class RecoveryPlan(Struct, frozen=True):
         """The other jobs that the recovery ends, each as of its last model that remains."""
         return [
             item.job if item.earlier_round_count is None else replace(item.job, round_count=item.earlier_round_count)
-            for item in self.kept.outcomes
+            for item in self.outcomes
             if item.is_ended and item.has_model
         ]
 
@@ -102,7 +116,7 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if plan.absent_ids:
         lines.append(f"- The log of {format_ids('coordinator', plan.absent_ids)} could not be read, and may have some.")
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
-    for outcome in kept.outcomes:
+    for outcome in plan.outcomes:
         lines += _describe_outcome(outcome)
     has_lost_job = bool(plan.discarded_jobs or _list_lost_jobs(plan))
     if has_lost_job or plan.ended_jobs:
@@ -206,11 +220,16 @@ def _describe_outcome(outcome: JobOutcome) -> Iterator[str]:
         )
         return
     name = f"Job {job.number} ({job.name!r})"
-    if job.status == "queued":
-        yield f"{name} stays queued, and starts once a slot is free."
-        return
     has_budget = outcome.is_ended and privacy is not None and privacy.enabled
     budget = f" Its budget in that log is epsilon {privacy.epsilon:g}." if privacy and has_budget else ""
+    if job.status == "queued":
+        yield (
+            f"{name} ends: it has started since that log, and all its rounds are lost.{budget} A hospital keeps its "
+            f"last model: `padsum export BUNDLE --job {job.job_id}`."
+            if outcome.is_ended
+            else f"{name} stays queued. It ends instead if a hospital that connects later shows that it has started."
+        )
+        return
     if earlier_count is not None:
         yield (
             f"{name} ends after {earlier_count} of {job.planned_round_count} rounds, because no reachable "
@@ -271,9 +290,8 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
 
 def _list_lost_jobs(plan: RecoveryPlan) -> list[str]:
     """Return the IDs of the hospitals' jobs that the remaining log lacks."""
-    job_ids = set[str]().union(*(summary.witnessed_job_ids for summary in plan.summaries))
     known_jobs = (*plan.kept.jobs, *(outcome.job for outcome in plan.kept.outcomes))
-    return sorted(filter(None, job_ids - {job.job_id for job in known_jobs}))
+    return sorted(filter(None, plan.witnessed_job_ids - {job.job_id for job in known_jobs}))
 
 
 def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:

@@ -150,7 +150,11 @@ class JobScheduled(BaseBody, frozen=True):
 
 
 class CostsMigrated(BaseBody, frozen=True):
-    """Follows the entries of releases up to 0.4.0, which name no cost, with the costs that their models carry."""
+    """Adds the costs of jobs that have none in the log.
+
+    Those are the jobs of releases up to 0.4.0, whose models carry their costs, and queued ones that may have run in the
+    entries that a forced recovery has lost.
+    """
 
     privacy_costs: PrivacyCosts
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.lost_starts import describe_awaited_hospitals
 from padsum.coordinator.model_loading import list_missing_models
 from padsum.coordinator.monitoring.findings import JobFindings, LeaderFindings
 from padsum.coordinator.monitoring.hospitals import describe_hospitals, merge_hospitals
@@ -144,8 +145,14 @@ class StatusBuilder:
         other_hospitals = describe_hospitals(leader, None, other_ids, now)
         models = list_missing_models(leader.state, term.load_errors)
         models = [text for text in models if text != self._replica.model_problem]
+        queued_id = next((key for key, job in leader.state.jobs.items() if job.status == "queued"), "")
         return LeaderFindings(
-            term.key_relay.get_problems(), self._get_links(leader, now).summary, jobs, other_hospitals, models
+            term.key_relay.get_problems(),
+            self._get_links(leader, now).summary,
+            jobs,
+            other_hospitals,
+            models,
+            describe_awaited_hospitals(leader, self._config.policy, queued_id),
         )
 
     def _examine_job(self, leader: Leader, view: FederationStatus, now: float) -> JobFindings:

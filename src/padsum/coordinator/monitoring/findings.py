@@ -32,7 +32,8 @@ class JobFindings:
 class LeaderFindings:
     """`jobs` has the active jobs, or else the latest one. `other_hospitals` are in none of their cohorts.
 
-    `missing_models` describes each lost model that does not stop the whole federation.
+    `missing_models` describes each lost model that does not stop the whole federation. `queue_wait` says for
+    which hospitals the first queued job waits after a forced recovery.
     """
 
     key_source_problems: Sequence[KeySourceProblem] = ()
@@ -40,3 +41,4 @@ class LeaderFindings:
     jobs: Sequence[JobFindings] = ()
     other_hospitals: Sequence[HospitalStatus] = ()
     missing_models: Sequence[str] = ()
+    queue_wait: str = ""

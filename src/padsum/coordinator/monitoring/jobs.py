@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from padsum.coordinator.lost_starts import describe_awaited_hospitals, may_have_run
 from padsum.coordinator.status import FederationStatus, JobReport, Validation
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_epsilon
@@ -56,6 +57,7 @@ def add_progress(status: FederationStatus, leader: Leader, now: float) -> Federa
         progress, costs = history.model.progress, leader.state.privacy_costs
         privacy = progress.job.privacy
         is_epsilon_bound = costs.jobs.get(progress.job_id, JobCosts()).state == "lost"
+        is_epsilon_bound |= may_have_run(leader, status.policy, progress.job_id)
         lost_budget = _compute_lost_budget(progress, leader.sessions.budgets.values()) if is_epsilon_bound else 0.0
         job_cost = max(costs.get_job_cost(progress.job_id), lost_budget)
         epsilon = _compute_cached_epsilon(job_cost, privacy.delta) if privacy.enabled else None
@@ -119,6 +121,8 @@ def _describe_wait(status: FederationStatus, leader: Leader, now: float) -> tupl
     if status.job_state is None:
         return "job", "no job has been started; run `padsum job start`"
     if status.job_state == "queued":
+        if reason := describe_awaited_hospitals(leader, status.policy, status.job_id):
+            return "job", reason
         return "job", "the job is queued until another ends; rounds.max_active_jobs sets the limit"
     if status.job_state == "paused" and (problem := leader.get_job(status.job_id).model_problem):
         return "job", f"the job is paused, because {problem}; `padsum job resume` tries again"

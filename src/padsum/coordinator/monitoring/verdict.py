@@ -67,6 +67,9 @@ def judge_federation(status: FederationStatus, findings: LeaderFindings) -> tupl
     for description in findings.missing_models:
         summary, _, detail = description.partition("; ")
         problems.append(Problem("warning", "model_missing", summary, detail))
+    if findings.queue_wait:
+        summary, _, detail = findings.queue_wait.partition("; ")
+        problems.append(Problem("warning", "queue_unverified", summary, detail))
     problems += [*find_hospital_problems(findings), *find_expiring_certificates(status)]
     problems.sort(key=lambda problem: (get_args(Severity).index(problem.severity), problem.cause in _EFFECT_CAUSES))
     return Verdict(_LEVELS[problems[0].severity] if problems else "healthy", tuple(map(_name_jobs, problems))), waits

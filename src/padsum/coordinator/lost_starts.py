@@ -1,0 +1,62 @@
+"""Decides whether a job that a recovered log has as queued may have run in the entries that the recovery has lost.
+
+Such a job never starts. Its stop marks its costs as "lost", which the status and the sites' accounts then follow as for
+any job that a recovery has ended. See journal/decisions/queued-jobs-after-recovery.md.
+"""
+
+from collections.abc import Set
+
+from padsum.masking.policy import Policy
+from padsum.protocol.costs import JobCosts, PrivacyCosts
+from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import CostsMigrated, JobState, LogRecovered
+
+
+def is_recovered(job: JobState) -> bool:
+    """Return whether the job's model has not changed since a forced recovery."""
+    return job.version_entry is not None and isinstance(job.version_entry.body, LogRecovered)
+
+
+def is_recovered_in_queue(job: JobState) -> bool:
+    return job.status == "queued" and is_recovered(job)
+
+
+def has_lost_start(leader: Leader, job_id: str, witnessed_ids: Set[str]) -> bool:
+    """Return whether a hospital has an account of this queued job, or a model version, as for `witnessed_ids`."""
+    if not is_recovered_in_queue(leader.state.get_job(job_id)):
+        return False
+    is_reported = any(job_id in report.lost_budgets for report in leader.sessions.budgets.values())
+    return is_reported or job_id in witnessed_ids or job_id in leader.state.privacy_costs.jobs
+
+
+def count_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> int:
+    """Return how many more members must report before the lack of a known start shows that this queued job has not run.
+
+    The silent ones must be too few for a round, and the others enough for one, since the silent ones may refuse.
+    """
+    job, sessions = leader.state.get_job(job_id), leader.sessions
+    if not is_recovered_in_queue(job):
+        return 0
+    member_ids, min_count = set(filter(job.has_member, sessions.member_ids)), policy.min_participants
+    required_count = max(len(member_ids) - min_count + 1, min(min_count, len(member_ids)))
+    return max(required_count - len(member_ids & sessions.budgets.keys()), 0)
+
+
+def may_have_run(leader: Leader, policy: Policy, job_id: str, witnessed_ids: Set[str] = frozenset()) -> bool:
+    return has_lost_start(leader, job_id, witnessed_ids) or count_awaited_hospitals(leader, policy, job_id) > 0
+
+
+def describe_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> str:
+    """Return an empty string if the job awaits none."""
+    if not (count := count_awaited_hospitals(leader, policy, job_id)):
+        return ""
+    return (
+        f"job {leader.state.jobs[job_id].number} may have run in the log that `padsum recover` has given up, and waits "
+        f"for {count} more of its hospitals to connect and show that it has not; start them, or run `padsum job stop`, "
+        "and start it as a new job"
+    )
+
+
+def build_lost_costs(job_id: str) -> CostsMigrated:
+    """Return the entry that precedes the stop of a queued job that may have run."""
+    return CostsMigrated(PrivacyCosts({job_id: JobCosts("lost")}))

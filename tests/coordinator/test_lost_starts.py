@@ -1,0 +1,100 @@
+"""A job that a recovered log has as queued starts only if it cannot have run, and else ends with its whole budget."""
+
+import math
+from unittest import mock
+
+import pytest
+
+from padsum.coordinator import job_control, requests
+from padsum.coordinator.lost_starts import build_lost_costs
+from padsum.coordinator.monitoring.jobs import add_progress
+from padsum.operations.recovery import RecoveryPlan, describe_loss
+from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered
+from padsum.protocol.messages import BudgetReport
+from tests.coordinator.test_job_control import list_statuses, report_budgets, set_status, update_job, wait_for_statuses
+from tests.support.statuses import create_status
+from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term, start_job
+
+
+@pytest.fixture(autouse=True)
+def poll_often(monkeypatch):
+    monkeypatch.setattr(job_control, "RETRY_INTERVAL_S", 0.001)
+
+
+async def recover_queue(memory_log, **settings):
+    """Return the first of two queued jobs. The recovery has ended the job that ran before them."""
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        first, second, _ = await start_job(control), await start_job(control, **settings), await start_job(control)
+    memory_log.apply_body(LogRecovered(1000, is_forced=True))
+    memory_log.apply_body(JobScheduled(first.job_id, "stopped", JobSchedule()))
+    return second
+
+
+def describe_job(control, model):
+    status = create_status(job_id=model.job_id, job_status="queued", policy=POLICY)
+    return add_progress(status, control.term.leader, 0.0)
+
+
+def list_cost_states(memory_log):
+    return [costs.state for costs in memory_log.state.privacy_costs.jobs.values()]
+
+
+@pytest.mark.parametrize("evidence", ["model version", "account", "interrupted stop"])
+async def test_job_that_has_started_in_the_lost_log_ends_with_its_whole_budget_and_the_next_one_runs(evidence):
+    model = await recover_queue(memory_log := MemoryLog())
+    if evidence == "model version":
+        memory_log.witnessed_job_ids = {model.job_id}
+    elif evidence == "interrupted stop":
+        memory_log.apply_body(build_lost_costs(model.job_id))
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf)
+        if evidence == "account":
+            control.term.leader.sessions.budgets[0] = BudgetReport(lost_budgets={model.job_id: (0, 0.0)})
+        await wait_for_statuses(control, "stopped", "stopped", "running")
+        status = describe_job(control, model)
+    assert list_cost_states(memory_log) == ["lost", "lost", "open"]
+    assert status.is_epsilon_bound and status.epsilon == pytest.approx(model.job.privacy.epsilon, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("cohort_size", "required_count"),
+    [(HOSPITAL_COUNT, HOSPITAL_COUNT - POLICY.min_participants + 1), (12, POLICY.min_participants)],
+)
+async def test_job_waits_until_its_silent_members_are_too_few_to_have_run_it(cohort_size, required_count):
+    model = await recover_queue(memory_log := MemoryLog(), hospital_ids=tuple(range(cohort_size)))
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf, [*range(required_count - 1), *range(cohort_size, HOSPITAL_COUNT)])
+        await control.term.wait_for_model(model.job_id)
+        with pytest.raises(requests.JobStateError, match="waits for 1 more of its hospitals"):
+            await update_job(control, model)
+        await control.change_job(requests.ScheduleJob(model.job_id, weight=2), lambda: True)
+        status = describe_job(control, model)
+        assert list_statuses(control) == ["stopped", "queued", "queued"]
+        assert status.is_epsilon_bound and "waits for 1 more" in status.waiting_for
+
+        report_budgets(control, math.inf, [required_count - 1])
+        await wait_for_statuses(control, "stopped", "running", "queued")
+        assert describe_job(control, model).epsilon == 0
+
+
+@pytest.mark.parametrize(("reporting_count", "expected_state"), [(0, "lost"), (HOSPITAL_COUNT, "closed")])
+async def test_operators_stop_closes_the_costs_only_of_a_job_that_cannot_have_run(reporting_count, expected_state):
+    await recover_queue(memory_log := MemoryLog())
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf, range(reporting_count))
+        await set_status(
+            control, model := await control.term.wait_for_model(list(memory_log.state.jobs)[-1]), "stopped"
+        )
+    assert memory_log.state.privacy_costs.jobs[model.job_id].state == expected_state
+
+
+def test_recovery_lists_a_queued_job_as_ended_if_a_hospital_has_shown_it_to_any_coordinator():
+    jobs = [requests.JobInfo(number, 0.0, status="queued", name="q", job_id=f"a{number}") for number in (2, 3)]
+    kept, other = (
+        mock.Mock(wall_time=0.0, jobs=jobs, unknown_entries=(), witnessed_job_ids=ids) for ids in (set(), {"a2"})
+    )
+    kept.outcomes = [requests.JobOutcome(job, is_ended=False) for job in jobs]
+    with mock.patch("padsum.operations.recovery.lacks_entry", return_value=False):
+        text = "\n".join(describe_loss(plan := RecoveryPlan(kept, [kept, other])))
+    assert plan.ended_jobs == jobs[:1]
+    assert "Job 2 ('q') ends: it has started since" in text and "Job 3 ('q') stays queued" in text
