@@ -15,7 +15,7 @@ since coordinators choose the lists anyway. The noise must therefore cover a who
 | A soft threshold over many cases, at the patient's sensitivity | Near 0 | Cheap in the ledger, so it can be repeated until a site's count is exact |
 | Hard answers, with the job's epsilon for the whole hospital | 1.5, 5.5 | Used for `"vector"`. With 14 labels, an interval of ±11 of 40 hospitals says little |
 | The same, with a budget that grows with the labels | 1.5, 2.9 | With 14 labels it costs a whole training job |
-| **An answer that rises over the last L^(1/4) cases** | 1.5, 2.9 | Chosen. It grows as the test round's W does. With 14 labels, a site that lacks one case counts 0.48 |
+| **An answer that rises over the last L^(1/4) cases** | 1.5, 2.9 | Chosen for 0.5.0, and [replaced](../bugs/count-of-other-data-and-partial-answers.md) by hard answers. It grows as the test round's W does. With 14 labels, a site that lacks one case counts 0.48 |
 
 One patient moves each of L answers by at most 1, and they are scaled by 1 / sqrt(L). Any change of a hospital moves them by at most L^(1/4), in any cohort.
 Over the noise that is 0.68 with one label and 1.3 with 14. The weights of a default training job's test round, at 40 hospitals, have 1.8 and 3.0, and its other rounds add to that.

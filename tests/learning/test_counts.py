@@ -13,7 +13,7 @@ from padsum.learning.job import PrivacySettings, describe_unused_settings
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.report.counts import compute_counts
+from padsum.learning.report.counts import compute_counts, describe_counts
 from padsum.learning.report.page import build_job_report, render_page
 from padsum.learning.report.participation import Participation
 from padsum.learning.simulation import create_contributors
@@ -31,8 +31,8 @@ def use_seeded_noise():
         yield
 
 
-def create_count(label_count=1, **settings):
-    return create_model(build_count_job(build_job(label_count), settings))
+def create_count(label_count=1, cluster_version=2, **settings):
+    return create_model(build_count_job(build_job(label_count), settings), cluster_version=cluster_version)
 
 
 def build_site(labels, patient_indices=None):
@@ -59,8 +59,9 @@ def test_patient_counts_once_and_a_positive_image_makes_a_case():
 
 @pytest.mark.parametrize("privacy", [{}, OFF, {"hospital_level": "vector"}, {"enabled": False}])
 @pytest.mark.parametrize(("label_count", "min_cases"), [(1, 5), (14, 1), (14, 5), (2, 512)])
-def test_patient_moves_the_values_by_at_most_one(privacy, label_count, min_cases):
-    model, distances = create_count(label_count, min_cases=min_cases, privacy=privacy), []
+@pytest.mark.parametrize("cluster_version", [1, 2])
+def test_patient_moves_the_values_by_at_most_one(privacy, label_count, min_cases, cluster_version):
+    model, distances = create_count(label_count, cluster_version, min_cases=min_cases, privacy=privacy), []
     for count in (1, 2, 3, 4, 5, 6, 503, 512, 513, 2561):
         for first_images in ([1], [0], [1, 0, 1], [-1]):
             labels = np.repeat([*first_images, *[1] * (count - 1)], label_count).reshape(-1, label_count)
@@ -75,12 +76,20 @@ def test_patient_moves_the_values_by_at_most_one(privacy, label_count, min_cases
 
 
 @pytest.mark.parametrize(
-    ("label_count", "privacy", "max_ratio"),
-    [(1, {}, 0.7), (14, {}, 1.32), (1, {"epsilon": 8}, 0.7), (14, {"hospital_level": "vector"}, 0.7)],
+    ("label_count", "privacy", "max_ratios"),
+    [
+        (1, {}, (0.7, 0.7)),
+        (14, {}, (1.32, 0.7)),
+        (14, {"epsilon": 8}, (1.32, 1.32)),
+        (14, {"epsilon": 50}, (1.32, 1.32)),
+        (1, {"epsilon": 8}, (0.7, 0.7)),
+        (14, {"hospital_level": "vector"}, (0.7, 0.7)),
+    ],
 )
-def test_any_change_of_a_hospital_is_small_against_the_noise(label_count, privacy, max_ratio):
+@pytest.mark.parametrize("cluster_version", [1, 2])
+def test_any_change_of_a_hospital_is_small_against_the_noise(label_count, privacy, max_ratios, cluster_version):
     """The ratio does not depend on the cohort, so it bounds what the difference of two cohorts' counts reveals."""
-    model = create_count(label_count, privacy=privacy)
+    model, max_ratio = create_count(label_count, cluster_version, privacy=privacy), max_ratios[cluster_version - 1]
     full, empty = (compute_values(model, build_sized_site(900, *[count] * label_count), None) for count in (900, 0))
     ratio = np.linalg.norm(full - empty) / encoding.get_noise_deviation(model.progress)
     assert 0.9 * max_ratio < ratio <= max_ratio
@@ -106,8 +115,8 @@ def test_intervals_cover_the_number_of_hospitals_with_enough_cases():
         counts = compute_counts(model.progress)
         rows += [(item.hospitals, value) for item, value in zip(counts.labels.values(), (14, 24, 0), strict=True)]
     assert sum(covers(*row) for row in rows) >= 82
-    assert np.mean([estimate.value for estimate, _ in rows[::3]]) == pytest.approx(14.2, abs=1)
-    assert max(estimate.high - estimate.low for estimate, _ in rows) < 10
+    assert np.mean([estimate.value for estimate, _ in rows[::3]]) == pytest.approx(14, abs=1)
+    assert max(estimate.high - estimate.low for estimate, _ in rows) < 13
     assert counts.patients is None and counts.labels["label0"].cases is None and counts.participant_count == 24
     assert model.progress.spent_costs.keys() == {"test"} and model.spent_cost < calibrate_budget(PrivacySettings()) / 5
 
@@ -119,7 +128,7 @@ def test_totals_of_small_and_very_large_hospitals_are_precise():
     common, rare = report.counts.labels.values()
     for estimate, value in ((report.counts.patients, 203_400), (common.cases, 50_850), (common.negatives, 152_550)):
         assert covers(estimate, value) and estimate.high - estimate.low < 0.25 * value
-    assert covers(common.hospitals, 2) and common.hospitals.high - common.hospitals.low < 5
+    assert covers(common.hospitals, 2) and common.hospitals.high - common.hospitals.value < 7
     assert covers(rare.cases, 36) and rare.cases.high - rare.cases.low < 30
     assert "Negative patients" in render_page(report).decode()
     with pytest.raises(PadsumError, match="has no model"):
@@ -143,6 +152,49 @@ def test_repeated_round_has_less_weight_and_an_unbiased_result(privacy):
         assert contributors[1].site.budget.ledger.get_job_cost("test", model.job_id) <= progress.budget
     assert np.mean([item.value for item in values]) == pytest.approx(20, abs=0.8 * values[0].deviation)
     assert values[0].deviation > 2.5
+
+
+@pytest.mark.parametrize("privacy", [{}, OFF, {"epsilon": 8}, {"enabled": False}])
+def test_hospital_just_below_the_limit_is_not_counted(privacy):
+    model = create_count(14, privacy=privacy)
+    empty, below, enough, full = (
+        compute_values(model, build_sized_site(90, *[count] * 14), None)[1:15] for count in (0, 29, 30, 90)
+    )
+    assert np.array_equal(below, empty) and np.array_equal(enough, full) and (full > empty).all()
+
+
+@pytest.mark.parametrize("cluster_version", [1, 2])
+@pytest.mark.parametrize("enough_count", [0, 12, 24])
+def test_intervals_hold_when_all_hospitals_are_at_the_limit(cluster_version, enough_count):
+    sites = [build_sized_site(60, *[29 + (index < enough_count)] * 14) for index in range(24)]
+    results = [compute_counts(run_job(create_count(14, cluster_version), sites).progress) for _ in range(5)]
+    assert sum(covers(item.hospitals, enough_count) for counts in results for item in counts.labels.values()) >= 63
+    assert ("counts in part" in describe_counts(results[0])) == (cluster_version == 1)
+
+
+def test_both_formats_have_the_same_privacy_cost():
+    costs = []
+    for cluster_version in (1, 2):
+        contributor = build_contributor(dataset=build_sized_site(90, *[30] * 14))
+        upload_update(contributor, create_count(14, cluster_version))
+        costs.append(contributor.ledger.get_lifetime_cost())
+    assert costs[0] == costs[1] > 0
+
+
+@pytest.mark.parametrize(
+    ("label_count", "epsilon", "max_radius"), [(1, 3.5, 3.5), (1, 8, 3.5), (14, 3.5, 13), (14, 8, 7)]
+)
+def test_intervals_have_the_documented_width(label_count, epsilon, max_radius):
+    sites = [build_sized_site(30, *[30 * (index % 2)] * label_count) for index in range(40)]
+    result = run_job(create_count(label_count, privacy={"epsilon": epsilon}), sites).progress.count_result
+    assert 0.8 * max_radius < 1.96 * result.hospital_counts[0].deviation < max_radius
+
+
+def test_count_reads_the_default_data_set_unless_another_is_set_and_names_it():
+    example_job = build_job(dataset="children")
+    assert build_count_job(example_job, {"dataset": "adults"}).dataset == "adults"
+    model = run_job(create_model(build_count_job(example_job, {})), [build_sized_site(40, 30)] * 12)
+    assert "the data set 'default'" in describe_counts(compute_counts(model.progress))
 
 
 def test_sum_of_only_noise_has_no_result():

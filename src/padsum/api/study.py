@@ -55,7 +55,7 @@ def build_count_job(directory: PathLike, data: PathLike | None = None, **setting
 
 
 def choose_example_job(directory: PathLike, data: PathLike | None) -> JobSpec:
-    """Return the job whose labels, label policy and data set a count takes by default."""
+    """Return the job whose labels and their meaning a count takes by default."""
     return call_coordinators(directory, study_jobs.fetch_example_job) if data is None else build_job(data)
 
 

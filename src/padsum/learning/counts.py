@@ -53,6 +53,7 @@ class CountEncoding:
     ramp_length: float
     slope: float
     has_totals: bool
+    constant_scale: float = 1.0  # The step follows the constant, and the noise is at least about a step.
 
     @property
     def value_count(self) -> int:
@@ -63,8 +64,13 @@ class CountEncoding:
         return self.build_values(np.full(1 + 2 * self.label_count, math.inf))
 
     @property
+    def max_partial_answer(self) -> float:
+        """The share with which a hospital that lacks one case is counted."""
+        return 1 - 1 / self.ramp_length
+
+    @property
     def _constant(self) -> float:
-        return _CONSTANT_NORM / math.sqrt(self.value_count)
+        return self.constant_scale * _CONSTANT_NORM / math.sqrt(self.value_count)
 
     @property
     def _answer_scale(self) -> float:

@@ -100,6 +100,8 @@ def get_noise_deviation(progress: JobProgress) -> float:
 
 def get_norm_bound(progress: JobProgress) -> float:
     """Return the largest norm of an honest hospital's values in the next round. A vote fits within it."""
+    if progress.kind == "count":
+        return math.sqrt(math.fsum(np.square(choose_count_encoding(progress).max_values)))
     return get_max_norm(progress.job, progress.kind)
 
 
@@ -265,7 +267,7 @@ def build_statistic_layout(progress: JobProgress) -> StatisticLayout | Centering
 def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
     """Return a layout's `value_count` and `max_value_share`."""
     if progress.kind == "count":
-        max_values = choose_count_encoding(progress.job).max_values
+        max_values = choose_count_encoding(progress).max_values
         return len(max_values), float(max_values.max()) / get_norm_bound(progress)
     label_count = len(progress.job.labels)
     if progress.job.bounds_hospital_statistics:

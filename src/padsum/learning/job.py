@@ -412,10 +412,12 @@ def set_default_label_policy(job: JobSpec) -> JobSpec:
 
 def describe_unused_settings(job: JobSpec) -> str:
     """Return a warning about the settings of `job` that have no effect, or "" if there are none."""
-    if job.kind == "count" and job.hospital_level != "off" and job.privacy.epsilon > DEFAULT_STUDY_EPSILON:
+    # The budget grows faster than epsilon, and a count uses at most sqrt(labels) times the default one.
+    max_epsilon = DEFAULT_STUDY_EPSILON * (1 if job.hospital_level == "vector" else math.sqrt(len(job.labels)))
+    if job.kind == "count" and job.hospital_level != "off" and job.privacy.epsilon > max_epsilon:
         return (
-            f"A count gains nothing from privacy.epsilon={job.privacy.epsilon:g}: to hide each hospital's answers, it "
-            f"keeps the noise of epsilon {DEFAULT_STUDY_EPSILON:g}. Fewer labels give narrower intervals."
+            f"A count gains nothing from privacy.epsilon={job.privacy.epsilon:g} over {max_epsilon:.3g}: it keeps "
+            "enough noise to hide each hospital's answers. Fewer labels give narrower intervals."
         )
     names = [
         name for name in ("optimizer", "learning_rate", "clip_norm") if getattr(job, name) != getattr(JobSpec(), name)

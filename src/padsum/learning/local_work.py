@@ -98,7 +98,7 @@ def compute_result(
         if model.progress.kind == "count" and dataset is not None:
             label_indices = list(map(dataset.label_names.index, model.job.labels))
             totals = count_patients(_select_read_splits(model, dataset), label_indices)
-            return LocalResult(choose_count_encoding(model.job).build_values(totals))
+            return LocalResult(choose_count_encoding(model.progress).build_values(totals))
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
         if model.progress.kind == "training" and not model.job.clips_patients:

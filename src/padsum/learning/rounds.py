@@ -68,7 +68,7 @@ def apply_round(
             return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
         case "count":
             values, deviation = encoding.build_statistic_layout(base).decode_total(total, quantizer.step)
-            result = choose_count_encoding(base.job).decode_sum(values, deviation, summary.round_id, participant_count)
+            result = choose_count_encoding(base).decode_sum(values, deviation, summary.round_id, participant_count)
             return replace(progress, count_result=result), {}
 
 

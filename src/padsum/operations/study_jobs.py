@@ -32,7 +32,8 @@ _MODEL_KEYS: Final = (
     "calibration",
 )
 # These say which data it was made for, and may be changed.
-_DATA_KEYS: Final = ("dataset", "label_policy", "views", "label_map")
+_LABEL_KEYS: Final = ("label_policy", "views", "label_map")
+_DATA_KEYS: Final = ("dataset", *_LABEL_KEYS)
 _REFUSAL_CAUSES: Final = ("hospital_error", "hospital_refused")
 _NOISE_MARGIN: Final = 1.5  # For dropouts, and for the noise that hospitals add on behalf of colluding ones.
 
@@ -55,7 +56,7 @@ def build_evaluation_job(weights: Weights, settings: Table) -> JobSpec:
 
 def build_count_job(example_job: JobSpec, settings: Table) -> JobSpec:
     """Return a job that counts the labels of `example_job`, with the job keys `settings`. It reads no feature."""
-    table = {key: value for key, value in build_table(example_job).items() if key in ("labels", *_DATA_KEYS)}
+    table = {key: value for key, value in build_table(example_job).items() if key in ("labels", *_LABEL_KEYS)}
     table |= {"name": "count", "min_cases": DEFAULT_MIN_CASES, "feature_count": 1, "parameter_count": 1}
     job = _build_job("count", table, settings)
     return replace(job, labels=tuple(map(normalize_name, job.labels)))

@@ -16,7 +16,7 @@ from padsum.learning.feature_statistic.values import MAX_STATISTIC_NORM
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import DEFAULT_EPSILON, DEFAULT_MIN_CASES, DEFAULT_STUDY_EPSILON, JobSpec, PrivacySettings
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.progress import RoundKind
+from padsum.learning.progress import JobProgress, RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 # The largest norm of one class contrast, with one label and with very many. The more directions the whitened features
@@ -116,11 +116,9 @@ def _get_label_factor(job: JobSpec) -> float:
 
 
 def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
-    """Return the largest norm of an honest hospital's values in a round of `kind`, in any roster."""
+    """Return the largest norm of an honest hospital's values in a round of `kind` other than a count, in any roster."""
     if kind == "centering":
         return MAX_STATISTIC_NORM
-    if kind == "count":
-        return math.sqrt(math.fsum(np.square(choose_count_encoding(job).max_values)))
     if kind == "training" and not job.clips_patients:
         return 1.0
     if job.bounds_hospital_statistics:
@@ -139,13 +137,22 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
     return _get_steered_norm(job) * math.sqrt(len(job.labels) * _get_variance_factor(job))
 
 
-def choose_count_encoding(job: JobSpec) -> CountEncoding:
+def choose_count_encoding(progress: JobProgress) -> CountEncoding:
     """Under a hospital level, any change of the records moves the values by at most `ramp_length` times `slope`.
 
-    Like W, that grows with the labels, and a larger budget than the default cannot raise it over the noise.
+    That may grow with the labels like W, and no budget raises it further over the noise. Format 6 reaches that limit
+    at the default budget, with a ramp that counts a hospital below `min_cases` in part.
     """
+    job = progress.job
     min_cases, level = job.min_cases or DEFAULT_MIN_CASES, job.hospital_level
-    ramp_length = 1.0 if level == "vector" else min(_get_label_factor(job), min_cases)
+    max_shift = 1.0 if level == "vector" else min(_get_label_factor(job), min_cases)
+    if progress.format_version >= 7:
+        if level == "off":
+            return CountEncoding(len(job.labels), min_cases, 1.0, 1.0, has_totals=True)
+        noise_ratio = _compute_noise_ratio(job, DEFAULT_STUDY_EPSILON)
+        slope = min(max_shift * noise_ratio, 1.0)
+        return CountEncoding(len(job.labels), min_cases, 1.0, slope, False, constant_scale=min(noise_ratio, 1.0))
+    ramp_length = max_shift
     if level == "off":
         ramp_length = max(ramp_length, min(min_cases / _UNBOUNDED_RAMP_RATIO, _MAX_UNBOUNDED_RAMP_LENGTH))
         return CountEncoding(len(job.labels), min_cases, ramp_length, 1.0, has_totals=True)

@@ -7,7 +7,8 @@ import msgspec
 
 from padsum.learning.counts import NoisyCount
 from padsum.learning.final.metrics import Estimate
-from padsum.learning.job import DEFAULT_MIN_CASES
+from padsum.learning.job import DEFAULT_DATASET_NAME
+from padsum.learning.privacy.hospital_bound import choose_count_encoding
 from padsum.learning.progress import JobProgress
 
 _NORMAL_QUANTILE: Final = 1.96
@@ -22,27 +23,40 @@ class LabelCounts(msgspec.Struct, frozen=True):
 
 
 class Counts(msgspec.Struct, frozen=True):
-    """The figures cover `participant_count` hospitals."""
+    """The figures cover the data set `dataset` at `participant_count` hospitals.
+
+    In a job of model format 6, one below `min_cases` counts with up to `max_partial_answer`; the intervals cover that.
+    """
 
     participant_count: int
     min_cases: int
     labels: dict[str, LabelCounts]
     patients: Estimate | None = None
+    dataset: str = DEFAULT_DATASET_NAME
+    max_partial_answer: float = 0.0
 
 
 def compute_counts(progress: JobProgress) -> Counts | None:
     if (result := progress.count_result) is None:
         return None
     labels = progress.job.labels
-    hospitals = [_build_estimate(item, result.participant_count) for item in result.hospital_counts]
+    encoding, hospital_count = choose_count_encoding(progress), result.participant_count
+    partial_answer = encoding.max_partial_answer
+    hospitals = [_build_hospital_estimate(item, hospital_count, partial_answer) for item in result.hospital_counts]
     totals = [_build_estimate(item) for item in result.totals]
     rows = {
         label: LabelCounts(hospitals[index] if hospitals else None, *totals[1 + index :: len(labels)])
         for index, label in enumerate(labels)
     }
-    return Counts(
-        result.participant_count, progress.job.min_cases or DEFAULT_MIN_CASES, rows, totals[0] if totals else None
-    )
+    patients = totals[0] if totals else None
+    return Counts(hospital_count, encoding.min_cases, rows, patients, progress.job.dataset, partial_answer)
+
+
+def _build_hospital_estimate(count: NoisyCount, hospital_count: int, max_partial_answer: float) -> Estimate:
+    """At the lower end, every hospital without enough cases has added `max_partial_answer`."""
+    estimate = _build_estimate(count, hospital_count)
+    low = (estimate.low - max_partial_answer * hospital_count) / (1 - max_partial_answer)
+    return Estimate(estimate.value, max(low, 0.0), estimate.high)
 
 
 def _build_estimate(count: NoisyCount, limit: float = math.inf) -> Estimate:
@@ -53,9 +67,16 @@ def _build_estimate(count: NoisyCount, limit: float = math.inf) -> Estimate:
 
 def describe_counts(counts: Counts) -> str:
     text = (
-        f"From one masked sum over {counts.participant_count} hospitals, with 95% intervals for its noise. A case is a "
-        "patient with a positive image, in any split. A hospital just below the limit may count in part."
+        f"From one masked sum over the data set {counts.dataset!r} at {counts.participant_count} hospitals, with 95% "
+        "intervals for its noise. A case is a patient with a positive image, in any split."
     )
+    if counts.max_partial_answer:
+        text += (
+            " A hospital just below the limit counts in part, so the intervals reach lower; a job that starts after "
+            "the commit of cluster version 2 counts it as 0."
+        )
+    elif len(counts.labels) > 1 and counts.patients is None:
+        text += " Fewer labels, or a higher privacy.epsilon, give narrower intervals."
     if counts.patients is None:
         return text + ' Totals of patients need privacy.hospital_level="off", which each site must have accepted.'
     return text + f" The hospitals have {_format_count(counts.patients)} patients."
