@@ -167,7 +167,8 @@ def test_label_option_selects_among_the_implied_names_of_chestmnist(tmp_path):
 def test_two_stored_class_names_give_one_label_per_class(tmp_path):
     path = tmp_path / "data.npz"
     np.savez(path, embeddings=np.eye(2, 8), labels=[0, 1], label_names=["normal", "pneumonia"])
-    assert check_source(path, create_options(label_names=("normal",))).labels.tolist() == [[1], [0]]
+    options = create_options(label_names=("normal",), other_findings="negative")
+    assert check_source(path, options).labels.tolist() == [[1], [0]]
     assert check_source(path, create_options(label_names=("pneumonia",))).labels.tolist() == [[0], [1]]
     assert check_source(path, TRAIN_ONLY).label_names == ("normal", "pneumonia")
 

@@ -277,7 +277,7 @@ def test_label_map_marks_a_finding_or_column_as_not_assessed(parse_labels, write
 def test_every_finding_that_counts_as_negative_is_listed(tmp_path, write_map):
     names = [f"device_{index:02}" for index in range(50)]
     (path := tmp_path / "labels.csv").write_text(f"file,findings\na,mass\nb,todo\nc,tube\nd,tube|{'|'.join(names)}\n")
-    options = SourceOptions(label_names=("mass",), label_map_path=write_map("tube,\n"))
+    options = SourceOptions(label_names=("mass",), label_map_path=write_map("tube,\n"), other_findings="negative")
     (note,) = read_labels(open_label_table(path, None), options).notes
     assert note.partition(": ")[2] == "".join(f"{name} (1), " for name in names) + "tube (2)."
 

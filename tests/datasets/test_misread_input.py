@@ -39,9 +39,10 @@ PIXELS = np.asarray(Image.fromarray(draw_image()).resize((320, 400)))
 
 @pytest.fixture
 def read_table(tmp_path):
-    """Return a function from a table for a.png and b.png to their labels."""
+    """Return a function from a table for a.png and b.png to their labels. No refusal may yield to `other_findings`."""
 
     def read_labels(table, label_map=None, metadata=None, **options):
+        options["other_findings"] = "negative"
         write_images(tmp_path / "images", ["a.png", "b.png"])
         (tmp_path / "images/labels.csv").write_text(table)
         if label_map:

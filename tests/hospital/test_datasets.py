@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 from unittest import mock
 
@@ -16,6 +17,7 @@ from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.jobs import HospitalJobs
 from padsum.hospital.site import Site
 from padsum.learning.admission import JobRefusedError
+from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model
 from padsum.learning.plugins.messages import pinned_descriptors
 from padsum.operations.doctor import check_bundle
@@ -174,3 +176,55 @@ def test_invalid_change_leaves_the_settings(config):
     with pytest.raises(ConfigError, match="training_workers"):
         change_settings(config.bundle_directory, training_workers=1)
     assert read_site_settings(config.bundle_directory) == settings
+
+
+def find_array(config, name):
+    [path] = (config.bundle_directory / "adults").glob(f"train-{name}-*.npy")
+    return path
+
+
+def flip_last_bit(path):
+    content = path.read_bytes()
+    with path.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)
+        file.write(bytes([content[-1] ^ 1]))
+
+
+@pytest.mark.parametrize("array_name", ["features", "labels", "patient_indices"])
+@pytest.mark.parametrize("has_computed", [False, True])
+async def test_damaged_data_set_is_withdrawn_until_it_is_repaired(config, jobs, array_name, has_computed):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    if has_computed:
+        upload_update(contributor, model)
+    flip_last_bit(path := find_array(config, array_name))
+    with pytest.raises(JobRefusedError) as error:
+        contributor.compute(model)
+    assert str(error.value) == "job.dataset='adults' is damaged; this hospital's status has the cause"
+    await wait_until_async(lambda: "adults" not in contributor.site.datasets)
+    assert any(f"{path} is damaged" in problem for problem in jobs.list_problems())
+    flip_last_bit(path)
+    await wait_until_async(lambda: "adults" in contributor.site.datasets)
+    upload_update(contributor, model)
+    assert not any(jobs.list_problems())
+
+
+async def test_damage_during_a_computation_discards_its_result(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+
+    def damage_and_compute(*arguments, **options):
+        flip_last_bit(find_array(config, "features"))
+        return compute_result(*arguments, **options)
+
+    with (
+        mock.patch("padsum.learning.contributor.compute_result", damage_and_compute),
+        pytest.raises(JobRefusedError, match="is damaged"),
+    ):
+        contributor.compute(model)
+
+
+async def test_truncated_file_is_not_read(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    os.truncate(find_array(config, "features"), 0)
+    with pytest.raises(JobRefusedError, match="is damaged"):
+        contributor.compute(model)
+    assert any("truncated to 0 bytes" in problem for problem in jobs.list_problems())

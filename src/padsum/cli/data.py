@@ -44,6 +44,10 @@ LabelMapOption = Annotated[
 AbsentOption = Annotated[
     Literal["missing", "negative"] | None, typer.Option(help="The value of a label that never occurs in the table.")
 ]
+OtherFindingsOption = Annotated[
+    Literal["missing", "negative"] | None,
+    typer.Option(help="What a finding that is neither a label nor in --label-map means for the labels."),
+]
 FindingsColumnOption = Annotated[str | None, typer.Option(help="The column that names the findings that are present.")]
 VoteOption = Annotated[
     Literal["none", "majority", "any", "all", "unanimous"], typer.Option(help="How to combine the readers of an image.")
@@ -94,6 +98,7 @@ def import_data(
     blank: BlankOption = None,
     label_map_path: LabelMapOption = None,
     absent: AbsentOption = None,
+    other_findings: OtherFindingsOption = None,
     findings_column: FindingsColumnOption = None,
     vote: VoteOption = "none",
     reader_column: ReaderColumnOption = None,
@@ -175,6 +180,7 @@ def check_data(
     blank: BlankOption = None,
     label_map_path: LabelMapOption = None,
     absent: AbsentOption = None,
+    other_findings: OtherFindingsOption = None,
     findings_column: FindingsColumnOption = None,
     vote: VoteOption = "none",
     reader_column: ReaderColumnOption = None,
@@ -242,16 +248,21 @@ def split_data(
 
 @app.command("upgrade")
 def upgrade_data(
-    dataset_directory: Annotated[Path, typer.Argument(help="An imported data set of format 1.")],
+    dataset_directory: Annotated[Path, typer.Argument(help="A data set that an earlier release has imported.")],
     one_image_per_patient: OneImagePerPatientOption = False,
     uncertain: UncertainOption = None,
     blank: BlankOption = None,
+    confirms_negatives: Annotated[
+        bool,
+        typer.Option("--confirm-negatives", help="Declare that no unread image or subtype has become a negative."),
+    ] = False,
 ) -> None:
-    """Add a patient index and a label policy to a data set of format 1. If you have its source, import that again.
+    """Add what an earlier release has not recorded for a data set. If you have its source, import that again.
 
     --uncertain and --blank change no label: they record what its import used.
     """
     from padsum.datasets.dataset import assume_one_image_per_patient, check_patients, load_dataset, read_manifest
+    from padsum.datasets.earlier_imports import confirm_negatives
     from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, LabelPolicy, format_options
     from padsum.datasets.writer import save_dataset
     from padsum.storage import lock_directory
@@ -271,6 +282,9 @@ def upgrade_data(
             save_dataset(dataset_directory, assume_one_image_per_patient(dataset))
     options = format_options({"uncertain": policy.uncertain, "blank": policy.blank})
     print(f"{dataset_directory} has a patient index, and the label policy {options}.")
+    if confirms_negatives:
+        confirm_negatives(dataset_directory)
+        print("Its negatives are confirmed.")
 
 
 @app.command("synthesize")

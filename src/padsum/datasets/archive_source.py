@@ -13,9 +13,10 @@ from padsum.datasets.archive_arrays import open_member, read_array, read_rows
 from padsum.datasets.archive_attributes import filter_views, read_attribute_arrays
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_cells import UNASSESSED_PATTERN
-from padsum.datasets.label_layouts import NO_FINDING_NAMES
-from padsum.datasets.names import find_related_names, normalize_name
+from padsum.datasets.label_layouts import NO_FINDING_NAMES, OTHER_FINDINGS_ADVICE
+from padsum.datasets.names import find_related_names, is_negation, normalize_name
 from padsum.datasets.pixels import MAX_PIXEL_COUNT
+from padsum.datasets.policy import UnlistedSources
 from padsum.datasets.source import (
     LABEL_VALUES,
     NIH_LABEL_NAMES,
@@ -78,9 +79,12 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     if "label_names" in keys:
         stored_names = tuple(map(normalize_name, read_array(path, "label_names").astype(str).ravel()))
     all_labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
-    names, labels = _select_labels(path, all_labels, stored_names, options.label_names)
+    known_names = stored_names or _choose_label_names(path, all_labels.shape[1])
+    names, labels = _select_labels(path, all_labels, known_names, options.label_names)
     if all_labels.shape[1] > label_arrays[0].shape[1]:
-        _check_classes(path, names, names if len(names) == all_labels.shape[1] else stored_names)
+        class_names = names if len(names) == all_labels.shape[1] else stored_names
+        _check_classes(path, names, class_names)
+        _apply_other_classes(path, all_labels, class_names, names, labels, options)
     starts = np.cumsum([0, *counts])
 
     def iterate_items() -> Iterator[NDArray[Any]]:
@@ -116,6 +120,7 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         embedding_length,
         problems=problems,
         notes=notes,
+        unlisted_sources=UnlistedSources(known_names if set(names) <= set(known_names) else names),
     )
 
 
@@ -178,11 +183,10 @@ def _convert_labels(
 
 
 def _select_labels(
-    path: Path, labels: NDArray[np.int8], stored_names: tuple[str, ...], requested_names: tuple[str, ...]
+    path: Path, labels: NDArray[np.int8], known_names: tuple[str, ...], requested_names: tuple[str, ...]
 ) -> tuple[tuple[str, ...], NDArray[np.int8]]:
     """Return the names and their columns. `requested_names` select by name, or else rename all columns in order."""
     label_count = labels.shape[1]
-    known_names = stored_names or _choose_label_names(path, label_count)
     names = requested_names or known_names
     if len(set(known_names)) == len(known_names) == label_count:
         indices = [known_names.index(name) if name in known_names else None for name in names]
@@ -206,6 +210,27 @@ def _check_classes(path: Path, label_names: tuple[str, ...], class_names: tuple[
                 f"{path} has the class {min(related)!r}, which may or may not mean {name!r}; "
                 "instead of class indices, store one column per label, with 1, 0, and -1 for missing"
             )
+
+
+def _apply_other_classes(
+    path: Path,
+    class_labels: NDArray[np.int8],
+    class_names: tuple[str, ...],
+    label_names: tuple[str, ...],
+    labels: NDArray[np.int8],
+    options: SourceOptions,
+) -> None:
+    """Apply `options.other_findings` to `labels`, in place, for the examples of each class that is no label."""
+    for name, is_member in zip(class_names, class_labels.T == 1, strict=False):
+        indices = [index for index, label in enumerate(label_names) if not is_negation(name, label)]
+        if name in label_names or name in NO_FINDING_NAMES or not indices or not is_member.any():
+            continue
+        if options.other_findings is None:
+            raise DataError(
+                f"{path} has the class {name!r}, which is not among the labels, and may or may not rule them out. "
+                f"Store one column per label instead of class indices. {OTHER_FINDINGS_ADVICE}"
+            )
+        labels[np.ix_(is_member, indices)] = LABEL_VALUES[options.other_findings]
 
 
 def _choose_label_names(path: Path, label_count: int) -> tuple[str, ...]:

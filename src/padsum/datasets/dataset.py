@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.policy import LabelPolicy, Selection
+from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources
 from padsum.errors import PadsumError, check_format_version
 
 FORMAT_VERSION: Final = 2
@@ -93,7 +93,7 @@ class Dataset:
     validation: Examples
     test: Examples
     label_policy: LabelPolicy | None = field(default_factory=LabelPolicy)  # None if format 1 has not recorded it.
-    selection: Selection = field(default_factory=Selection)
+    selection: Selection = field(default_factory=lambda: Selection(unlisted_sources=UnlistedSources()))
     # The validation and test fractions, if they and the canonical form of each patient's ID give these splits.
     split_fractions: tuple[float, float] | None = None
     # Those of the manifest.

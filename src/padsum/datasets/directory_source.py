@@ -171,6 +171,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         has_dicom_file=lambda: any(is_dicom_file(directory / path) for path in usable_paths),
         problems=problems,
         notes=labels.notes,
+        unlisted_sources=labels.unlisted_sources,
     )
 
 

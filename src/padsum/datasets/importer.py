@@ -96,7 +96,8 @@ def import_dataset(
         raise DataError(f"{source_path} has no patient IDs, which privacy needs; {PATIENT_ID_HINT}")
     backbone, identity, feature_count = _select_backbone(source, backbone_name, device)
     kept_size = _choose_kept_size(backbone, keep_images, image_size)
-    selection = Selection(read_label_map(options.label_map_path).labels_by_source, options.views, options.modalities)
+    label_map = read_label_map(options.label_map_path).labels_by_source
+    selection = Selection(label_map, options.views, options.modalities, source.unlisted_sources)
     check_replaceable(output_directory)
     cache_path = output_directory / CACHE_NAME
     target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path, kept_size, device)

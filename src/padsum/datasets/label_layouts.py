@@ -5,6 +5,7 @@ import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -25,15 +26,22 @@ from padsum.datasets.label_cells import (
 )
 from padsum.datasets.label_map import LabelMap
 from padsum.datasets.label_table import LabelTable
-from padsum.datasets.names import find_related_names, get_name_key, normalize_name, record_spelling
-from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.names import find_related_names, get_name_key, is_negation, normalize_name, record_spelling
+from padsum.datasets.policy import LabelPolicy, UnlistedSources
 from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
 NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
+OTHER_FINDINGS_ADVICE: Final = "To decide all at once, pass --other-findings negative or --other-findings missing"
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
 _DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
+_PUBLIC_LAYOUT_KEYS: Final = (
+    {"imageid", "imagedir", "projection", "labels"},
+    {"imageid", "labels", "labelslocalizationsbysentence"},
+    {"imageid", "classname", "classid", "radid"},
+    {"imageid", "classname", "xmin", "ymin", "xmax", "ymax"},
+)
 _MAX_FINDING_COUNT: Final = 10_000
 _MAX_NAMES_IN_MESSAGE: Final = 30
 
@@ -50,6 +58,7 @@ class Labels:
     values: NDArray[np.int8]
     policy: LabelPolicy
     notes: list[str]
+    unlisted_sources: UnlistedSources
     is_normal: NDArray[np.bool_] | None = None
 
 
@@ -59,6 +68,12 @@ def is_chexpert_layout(table: LabelTable) -> bool:
 
 def is_nih_layout(table: LabelTable) -> bool:
     return {"image_index", "finding_labels"} <= set(table.columns)
+
+
+def _has_public_findings(table: LabelTable) -> bool:
+    """In NIH's, PadChest's and VinDr's layout, a reading is complete, so it is negative for all that it omits."""
+    keys = set(map(get_name_key, table.columns))
+    return is_nih_layout(table) or any(keys >= layout for layout in _PUBLIC_LAYOUT_KEYS)
 
 
 def group_sources(sources: Iterable[str], label_map: LabelMap) -> dict[str, list[str]]:
@@ -121,7 +136,7 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
             raise DataError(f"{options.label_map_path} names several readers for label {name!r}; pass --vote")
         if readings := [merge_findings(codes.T[code_indices]) for code_indices in indices_by_reader.values()]:
             values[:, label_index] = apply_vote(np.stack(readings), policy.vote)
-    return Labels(tuple(sources_by_name), values, policy, notes)
+    return Labels(tuple(sources_by_name), values, policy, notes, UnlistedSources(tuple(table_names)))
 
 
 def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
@@ -160,22 +175,33 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
         for source in sources:
             label_indices_by_finding[source].append(label_index)
     label_names = tuple(sources_by_name)
+    other_findings = {name for name in findings if not label_indices_by_finding[name]} - NO_FINDING_NAMES
+    other_findings = {name for name in other_findings if not label_map.find_source(name)}
     cell_values = np.empty((len(parsed_cells), len(sources_by_name)), np.int8)
     for row, (codes, unlisted_code) in zip(cell_values, parsed_cells, strict=True):
         row[:] = unlisted_code if unassessed.isdisjoint(codes) else UNKNOWN
         row[[index for name in codes for index in label_map.find_unassessed(name, label_names)]] = UNKNOWN
+        for name in codes.keys() & other_findings if options.other_findings == "missing" else ():
+            row[[not is_negation(name, label) for label in label_names]] = UNKNOWN
         for finding in sorted(codes, key=codes.__getitem__, reverse=True):  # POSITIVE overwrites UNCERTAIN.
             row[label_indices_by_finding[finding]] = codes[finding]
     if options.absent == "missing":
         cell_values[:, [not sources for sources in sources_by_name.values()]] = MISSING_LABEL
     row_counts = np.bincount(np.array(cell_indices, np.intp)).tolist()
     readings = zip((codes.keys() - NO_FINDING_NAMES for codes, _ in parsed_cells), cell_values, row_counts, strict=True)
-    _check_negative_findings(table, readings, sources_by_name, label_map, notes)
+    other_meaning = options.other_findings or ("negative" if _has_public_findings(table) else None)
+    _check_negative_findings(table, readings, sources_by_name, label_map, other_meaning == "negative", notes)
+    if is_nih or options.label_names:
+        unlisted_names = (*label_names, *(NIH_LABEL_NAMES if is_nih else ()))
+        is_open = other_meaning == "negative" and not is_nih
+        unlisted_sources = UnlistedSources(tuple(sorted({*unlisted_names})), "negative" if is_open else "none")
+    else:
+        unlisted_sources = UnlistedSources(others="labels")
     values, policy = cell_values[cell_indices], options.create_policy("missing")
     _apply_policy(values, policy, notes)
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
-    return Labels(label_names, values, policy, notes, None if has_lists else is_normal)
+    return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal)
 
 
 def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:
@@ -252,11 +278,13 @@ def _check_negative_findings(
     readings: Iterable[tuple[set[str], NDArray[np.int8], int]],
     sources_by_name: dict[str, list[str]],
     label_map: LabelMap,
+    permits_other_findings: bool,
     notes: list[str],
 ) -> None:
     """Refuse a finding that counts as negative for a related label, and list those that count only as negative.
 
-    `readings` has the findings, the label codes and the row count of each distinct cell.
+    No name shows that a finding is a subtype or means "not read", so the latter need a row in `label_map`, or
+    `permits_other_findings`. `readings` has the findings, the label codes and the row count of each distinct cell.
     """
     is_negative: dict[str, NDArray[np.bool_]] = defaultdict(lambda: np.zeros(len(sources_by_name), bool))
     row_counts: Counter[str] = Counter()
@@ -271,7 +299,21 @@ def _check_negative_findings(
         for name in {label, *sources} - NO_FINDING_NAMES:
             related_names[label] |= find_related_names(name, negatives, includes_parents=name == label)
     _refuse_related_names(table, related_names)
-    if unused := sorted(row_counts.keys() - set[str]().union(*sources_by_name.values())):
+    unused = sorted(row_counts.keys() - set[str]().union(*sources_by_name.values()))
+    unconfirmed = [
+        finding
+        for finding in ({*unused} & {*undecided} if not permits_other_findings else ())
+        if not all(is_negation(finding, label) for label in compress(sources_by_name, is_negative[finding]))
+    ]
+    if unconfirmed:
+        finding, label = min(unconfirmed), next(iter(sources_by_name))
+        raise DataError(
+            f"{table.path} has findings that are not among the labels, and may or may not rule them out: "
+            f"{_format_list(unconfirmed)}. In the file of --label-map, below the header `source,label`, write "
+            f"`{finding},{label}` for a subtype of that label, `{finding},not assessed` for an image without a "
+            f"reading, and `{finding},` for another finding. {OTHER_FINDINGS_ADVICE}"
+        )
+    if unused:
         notes.append(
             "These findings are not among the labels, and count as negative unless --label-map marks them as "
             f"'not assessed': {', '.join(f'{name} ({row_counts[name]})' for name in unused)}."

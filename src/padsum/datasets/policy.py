@@ -38,12 +38,25 @@ class LabelPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     vote: VoteRule = "none"
 
 
+class UnlistedSources(msgspec.Struct, frozen=True):
+    """The findings or columns that an import may have counted as negative without a row in its label map.
+
+    These follow from the options and the header, never from the records, since a refusal shows them. `names` are the
+    columns, or the layout's fixed findings. `others` says what any further finding is: it cannot occur or is missing
+    ("none"), it is a label of its own ("labels"), or it is negative for all labels.
+    """
+
+    names: tuple[str, ...] = ()
+    others: Literal["none", "labels", "negative"] = "none"
+
+
 class Selection(msgspec.Struct, frozen=True):
     """The values of `--label-map`, `--view` and `--modality`. They depend on a site's tables, so sites may differ."""
 
     label_map: dict[str, tuple[str, ...]] = {}
     views: tuple[str, ...] = ()
     modalities: tuple[str, ...] = ()
+    unlisted_sources: UnlistedSources | None = None  # Releases up to 0.5.0 recorded none.
 
 
 def expand_views(views: Iterable[str]) -> set[str]:
@@ -88,6 +101,28 @@ def describe_selection_conflict(selection: Selection, job_selection: Selection, 
         if set(map(get_name_key, labels)) & (set(map(get_name_key, names)) ^ set(map(get_name_key, job_names))):
             return (
                 f"the data set's --label-map has {list(names)} for {source!r}, but job.label_map has {list(job_names)}"
+            )
+    return None
+
+
+def describe_unlisted_source(
+    selection: Selection, job_selection: Selection, labels: Collection[str], has_further_labels: bool
+) -> str | None:
+    """Return a source that the job makes positive for one of its `labels`, and the data set may count as negative.
+
+    `has_further_labels` says whether the job permits the data set to have others than `labels`.
+    """
+    unlisted = selection.unlisted_sources or UnlistedSources(others="negative")
+    has_any_source = unlisted.others == "negative" or (unlisted.others == "labels" and has_further_labels)
+    label_keys, listed_keys = set(map(get_name_key, labels)), set(map(get_name_key, selection.label_map))
+    possible_keys = label_keys.union(map(get_name_key, unlisted.names))
+    for source, names in job_selection.label_map.items():
+        is_unlisted = (key := get_name_key(source)) not in listed_keys and (has_any_source or key in possible_keys)
+        if is_unlisted and not (label_keys - {key}).isdisjoint(map(get_name_key, names)):
+            rows = " and ".join(f"`{source},{name}`" for name in names)
+            return (
+                f"job.label_map has {list(names)} for {source!r}, which the data set may count as negative; "
+                f"import it again with {rows} in its --label-map, also if no image has that finding"
             )
     return None
 

@@ -13,7 +13,15 @@ from numpy.typing import NDArray
 from padsum.datasets.ages import UNITS_PER_YEAR
 from padsum.datasets.dataset import MISSING_LABEL
 from padsum.datasets.names import normalize_name
-from padsum.datasets.policy import VIEW_NAMES, X_RAY, LabelMeaning, LabelPolicy, VoteRule, normalize_modality
+from padsum.datasets.policy import (
+    VIEW_NAMES,
+    X_RAY,
+    LabelMeaning,
+    LabelPolicy,
+    UnlistedSources,
+    VoteRule,
+    normalize_modality,
+)
 from padsum.errors import ConfigError
 
 SourceItem: TypeAlias = Path | NDArray[Any]
@@ -44,6 +52,7 @@ NIH_LABEL_NAMES: Final = (
 _OPTION_VALUES: Final[dict[str, tuple[object, ...]]] = {
     **dict.fromkeys(("uncertain", "blank", "absent"), (*LABEL_VALUES, None)),
     **dict.fromkeys(("one_image_per_patient", "trust_monochrome1", "trust_dicom_size"), (False, True)),
+    "other_findings": ("missing", "negative", None),
     "vote": get_args(VoteRule),
     "assume_view": (*VIEW_NAMES, None),
     "age_unit": (*UNITS_PER_YEAR, None),
@@ -79,6 +88,7 @@ class SourceOptions:
     age_column: str | None = None
     age_unit: str | None = None
     trust_dicom_size: bool = False
+    other_findings: LabelMeaning | None = None
 
     def __post_init__(self) -> None:
         for name, values in _OPTION_VALUES.items():
@@ -135,6 +145,7 @@ class Source:
     has_dicom_file: Callable[[], bool] = lambda: False
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
+    unlisted_sources: UnlistedSources = field(default_factory=UnlistedSources)
 
 
 def build_options(values: Mapping[str, Any]) -> SourceOptions:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, SPLIT_NAMES, UNKNOWN_ATTRIBUTE, DataError, Dataset
+from padsum.datasets.earlier_imports import UNCONFIRMED_NEGATIVES_MESSAGE, has_unconfirmed_negatives
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, format_options
 
 _CHECK_BATCH_SIZE: Final = 1024
@@ -49,6 +50,8 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
         yield f"Label policy: {format_options(msgspec.structs.asdict(dataset.label_policy))}"
     else:
         yield f"The data set {UNKNOWN_POLICY_MESSAGE}."
+    if has_unconfirmed_negatives(dataset):
+        yield f"The data set {UNCONFIRMED_NEGATIVES_MESSAGE}."
     if selected_names := dataset.selection.views + dataset.selection.modalities:
         yield f"Selected views and modalities: {', '.join(selected_names)}."
     if dataset.image_size:

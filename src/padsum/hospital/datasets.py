@@ -7,6 +7,8 @@ from pathlib import Path
 
 from padsum.clock import get_monotonic_time
 from padsum.datasets.dataset import Dataset, load_dataset, read_manifest
+from padsum.datasets.earlier_imports import UNCONFIRMED_NEGATIVES_MESSAGE, has_unreported_negatives
+from padsum.datasets.integrity import IntegrityCheck
 from padsum.errors import PadsumError
 from padsum.learning.job import DEFAULT_DATASET_NAME, describe_dataset
 from padsum.learning.plugins.messages import pin_files
@@ -29,7 +31,7 @@ class DatasetCatalog:
         self._site = site
         self._handle_change = handle_change
         self._directories: Mapping[str, Path] = {}
-        self._datasets: dict[Path, Dataset] = {}
+        self._checks: dict[Path, IntegrityCheck] = {}
         self._problems: dict[Path, str] = {}
         self._retry_times: dict[Path, float] = {}
         self._has_changed = asyncio.Event()
@@ -40,7 +42,7 @@ class DatasetCatalog:
         self.set_directories(directories)
 
     def list_problems(self) -> list[str]:
-        problems = ((name, self._problems.get(directory)) for name, directory in self._directories.items())
+        problems = ((name, self._describe_problem(directory)) for name, directory in self._directories.items())
         return [f"{describe_dataset(name)}: {problem}" for name, problem in problems if problem]
 
     def set_directories(self, directories: Mapping[str, Path]) -> None:
@@ -55,17 +57,25 @@ class DatasetCatalog:
             await wait_for_event(self._has_changed, CHECK_INTERVAL_S if self._directories else None)
             self._has_changed.clear()
             directories = dict.fromkeys(self._directories.values())
-            if self._datasets.keys() - directories:
-                self._datasets = {key: item for key, item in self._datasets.items() if key in directories}
-                await asyncio.to_thread(pin_files, self._datasets.values())
+            if self._checks.keys() - directories:
+                checks = {key: item for key, item in self._checks.items() if key in directories}
+                await asyncio.to_thread(self._set_checks, checks)
             for directory in directories:
                 if await asyncio.to_thread(self._check_directory, directory):
                     self._publish_datasets()
 
+    def _describe_problem(self, directory: Path) -> str | None:
+        if (check := self._checks.get(directory)) is None or directory in self._problems:
+            return self._problems.get(directory)
+        if has_unreported_negatives(check.dataset):
+            return check.damage or f"{directory} {UNCONFIRMED_NEGATIVES_MESSAGE}"
+        return check.damage
+
     def _publish_datasets(self) -> None:
-        datasets, site = self._datasets, self._site
+        datasets, site = {key: check.dataset for key, check in self._checks.items()}, self._site
         loaded = {name: directory for name, directory in self._directories.items() if directory in datasets}
         site.budget.ledger.name_datasets(loaded)
+        site.integrity_checks = tuple(self._checks.values())
         site.datasets = {name: datasets[directory] for name, directory in loaded.items()}
         site.budget.dataset_scopes = {
             name: get_import_scope(item.patient_secret_id, item.revision) for name, item in site.datasets.items()
@@ -74,12 +84,17 @@ class DatasetCatalog:
         self._handle_change()
 
     def _check_directory(self, directory: Path) -> bool:
-        """Return whether a new import was loaded. After an error, the loaded one stays in use."""
-        started_at, dataset = get_monotonic_time(), self._datasets.get(directory)
+        """Return whether the loaded import has changed. After an error it stays in use, unless it is damaged."""
+        started_at, check = get_monotonic_time(), self._checks.get(directory)
+        if check is not None and not check.verify_arrays(()):
+            logger.error("withdrawing a data set: %s", check.damage)
+            self._problems[directory] = check.damage
+            self._set_checks({key: item for key, item in self._checks.items() if key != directory})
+            return True
         if started_at < self._retry_times.get(directory, started_at):
             return False
         try:
-            if is_new := dataset is None or dataset.revision != read_manifest(directory).revision:
+            if is_new := check is None or not _is_current(check.dataset, directory):
                 self._load_import(directory)
         except (PadsumError, OSError) as error:
             if str(error) != self._problems.get(directory):
@@ -97,6 +112,14 @@ class DatasetCatalog:
                 f"{directory} has taken part as hospital_ids={sorted(new_ids)}; restart the hospital, so that it "
                 "learns their privacy costs"
             )
-        datasets = self._datasets | {directory: dataset}
-        pin_files(datasets.values())
-        self._datasets = datasets
+        self._set_checks(self._checks | {directory: IntegrityCheck(directory, dataset)})
+
+    def _set_checks(self, checks: dict[Path, IntegrityCheck]) -> None:
+        pin_files(check.dataset for check in checks.values())
+        self._checks = checks
+
+
+def _is_current(dataset: Dataset, directory: Path) -> bool:
+    """`padsum data upgrade --confirm-negatives` changes only the selection."""
+    manifest = read_manifest(directory)
+    return (dataset.revision, dataset.selection) == (manifest.revision, manifest.selection)

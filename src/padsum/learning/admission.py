@@ -9,7 +9,12 @@ import msgspec
 from cryptography import x509
 
 from padsum.datasets.dataset import DataError, Dataset, check_patients
-from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict
+from padsum.datasets.earlier_imports import (
+    UNCONFIRMED_NEGATIVES_MESSAGE,
+    has_unconfirmed_negatives,
+    has_unreported_negatives,
+)
+from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict, describe_unlisted_source
 from padsum.errors import PadsumError
 from padsum.learning.job import DEFAULT_DATASET_NAME, JobSpec, PrivacySettings, describe_dataset
 from padsum.learning.model import REPLAY_ONLY_MESSAGE, GlobalModel, compute_parameter_digest
@@ -114,6 +119,20 @@ def _has_signed_parameters(model: GlobalModel, signed_digest: bytes) -> bool:
 def check_model_format(progress: JobProgress) -> None:
     if progress.is_replay_only:
         raise JobRefusedError(REPLAY_ONLY_MESSAGE)
+
+
+def check_negatives(progress: JobProgress, dataset: Dataset | None) -> None:
+    """Raise JobRefusedError if `dataset` may have negatives that are none for the job. No record affects that."""
+    job = progress.job
+    if dataset is None or not job.has_data:
+        return
+    if has_unconfirmed_negatives(dataset) and progress.format_version < 7:
+        return  # A job that 0.5.0 could have started goes on through an upgrade.
+    conflict = describe_unlisted_source(dataset.selection, job.selection, job.labels, job.kind == "count")
+    if has_unreported_negatives(dataset) or (conflict and has_unconfirmed_negatives(dataset)):
+        raise JobRefusedError(f"{describe_dataset(job.dataset)} {UNCONFIRMED_NEGATIVES_MESSAGE}")
+    if conflict:
+        raise JobRefusedError(conflict)
 
 
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:

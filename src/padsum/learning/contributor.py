@@ -11,13 +11,15 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset
+from padsum.datasets.dataset import ARRAY_NAMES, Dataset
+from padsum.datasets.integrity import ARRAY_NAMES_WITHOUT_IMAGES
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.admission import JobVerifier, check_model_format
+from padsum.learning.admission import JobVerifier, check_model_format, check_negatives
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feedback import Feedback
+from padsum.learning.job import JobSpec
 from padsum.learning.local_work import LocalResult, compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
@@ -109,7 +111,9 @@ class Contributor:
         """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this round."""
         site, progress, dataset = self.site, model.progress, self._select_dataset(model)
         # Whatever can raise comes first, since the time of an error is not hidden.
-        if not self._dataset_number or dataset is not self._dataset:
+        is_new_dataset = not self._dataset_number or dataset is not self._dataset
+        site.verify_dataset(progress.job, dataset, ARRAY_NAMES_WITHOUT_IMAGES if is_new_dataset else ())
+        if is_new_dataset:
             site.remove_closed_files()
             # A running process has not inherited the files of a later import.
             site.plugins.restart_plugin(progress.job_id)
@@ -262,6 +266,7 @@ class Contributor:
         check_model_format(progress)
         dataset = self.site.check_settings(progress.job)
         if not progress.is_finished:
+            check_negatives(progress, dataset)
             self._budget.check_admission(progress, get_job_scope(progress.job, dataset))
         return dataset
 
@@ -275,6 +280,7 @@ class Contributor:
             compute_values = partial(compute, model, dataset, trainer)
         else:
             compute_values = partial(compute_on_selection, compute, model, dataset, trainer, patients)
+        compute_values = partial(self._compute_on_verified_data, compute_values, model.job, dataset)
         is_fixed = model.job.balances_classes and not compute_model_influence(cohort_size)
         if model.progress.kind != "training" or not is_fixed or model.statistic is None:
             return compute_values()
@@ -283,6 +289,19 @@ class Contributor:
             self._contrasts = key, compute_values()
             self._contrasts[1].values.flags.writeable = False
         return self._contrasts[1]
+
+    def _compute_on_verified_data(
+        self, compute_values: Callable[[], LocalResult], job: JobSpec, dataset: Dataset | None
+    ) -> LocalResult:
+        """A check after the call also finds damage during it. A fixed duration leaves time only before the deadline."""
+        reads_images = job.image_size is not None or job.has_opaque_plugin
+        array_names = ARRAY_NAMES if reads_images else ARRAY_NAMES_WITHOUT_IMAGES
+        if self.site.plugins.get_fixed_duration(job):
+            self.site.verify_dataset(job, dataset, array_names)
+            return compute_values()
+        result = compute_values()
+        self.site.verify_dataset(job, dataset, array_names)
+        return result
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
         """Return whether the last contribution may still be encoded, before the one that is being computed."""

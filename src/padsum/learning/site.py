@@ -7,6 +7,7 @@ from pathlib import Path
 from cryptography import x509
 
 from padsum.datasets.dataset import Dataset
+from padsum.datasets.integrity import IntegrityCheck
 from padsum.learning.admission import JobRefusedError, Trust, check_compatibility
 from padsum.learning.cohorts import Membership
 from padsum.learning.feature_statistic.record import StatisticRecord
@@ -51,6 +52,7 @@ class LearningSite:
         self.data_directory = data_directory
         self.datasets = datasets
         self.unavailable_datasets: Collection[str] = ()  # The configured names that are not loaded.
+        self.integrity_checks: Collection[IntegrityCheck] = ()  # For those of `datasets` that files hold.
         self.trainers: Collection[str] = (settings.trainer,)
         self.min_cohort_size = 0
         self.get_trainer = get_trainer
@@ -89,6 +91,12 @@ class LearningSite:
                 f"min_cohort_size={self.min_cohort_size}"
             )
         return dataset
+
+    def verify_dataset(self, job: JobSpec, dataset: Dataset | None, array_names: Collection[str]) -> None:
+        """Raise JobRefusedError if a file of `dataset` is truncated, or one of `array_names` has changed."""
+        for check in self.integrity_checks:
+            if check.dataset is dataset and not check.verify_arrays(array_names):
+                raise JobRefusedError(f"job.dataset={job.dataset!r} is damaged; this hospital's status has the cause")
 
     def set_candidates(self, jobs: Iterable[tuple[int, str, JobSpec]]) -> None:
         """Take the number, ID and settings of each signed, active job to which the site consents."""

@@ -32,6 +32,7 @@ from padsum.config.nodes import (
 )
 from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
+from padsum.datasets.earlier_imports import UNCONFIRMED_NEGATIVES_MESSAGE, has_unconfirmed_negatives
 from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.ledger_copies import check_copy_directory, list_dataset_directories, open_ledger
@@ -270,6 +271,8 @@ def _check_data(config: HospitalConfig, directory: Path | None) -> Outcome:
         f"{len(dataset.train)} training and {len(dataset.validation)} validation examples, "
         f"backbone {dataset.backbone}, labels {', '.join(dataset.label_names)}"
     )
+    if len(dataset.train) and has_unconfirmed_negatives(dataset):
+        return "warning", f"{detail}. It {UNCONFIRMED_NEGATIVES_MESSAGE}"
     return "ok" if len(dataset.train) else "failure", detail
 
 
