@@ -54,3 +54,16 @@ The first version hashed the file and refused external weight files, since the h
 `torch.onnx.export` writes such files by default. Now the model is loaded with its weights inlined, and that is hashed.
 Such an export of ResNet-18 matched timm's pooled features within 3.3e-5 on the 624 test images, with 285 MiB per worker
 against 890 MiB.
+
+## A processor is measured, not read
+
+`image_mean` and `image_std` are not all that an image processor applies ([the bug](../bugs/hugging-face-pixel-values.md)). Options:
+
+| Option | Result |
+|---|---|
+| Read more keys, such as `include_top` and `rescale_offset` | Each class has its own keys and defaults, so the next family is wrong again |
+| Run the processor on every image | Slower, quantizes 16-bit pixels to 8, and cannot be part of an ONNX graph |
+| **Run it once on two random images, and fit a line per channel** | Covers every linear processor. The fit is checked on all pixels, and any other processor is refused |
+
+Equal identities must mean equal functions. Where the line agrees with the two stated values, those are used, so features and identities are bit for bit those of 0.5.0. Otherwise the identity gets `+processor`,
+and a model with the old identity still gets the old values. Some classes need torchvision; such a configuration is read directly if it has only common keys, as 0.5.0 did.

@@ -2,10 +2,12 @@
 
 import json
 import shutil
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 import safetensors.numpy
+from PIL import Image
 
 from padsum.datasets.backbones.backbone import BackboneError
 from padsum.datasets.backbones.loading import load_backbone, load_model_backbone
@@ -145,3 +147,82 @@ def test_import_on_a_gpu_gives_the_features_of_the_cpu(tmp_path):
     )
     assert gpu_dataset.backbone == cpu_dataset.backbone
     np.testing.assert_allclose(gpu_dataset.train.features, cpu_dataset.train.features, atol=1e-4)
+
+
+def load_processor(directory, **config):
+    (directory / "preprocessor_config.json").write_text(json.dumps(config))
+    return transformers.AutoImageProcessor.from_pretrained(directory)
+
+
+@pytest.mark.parametrize(
+    ("class_name", "options", "expected_suffix"),
+    [
+        ("EfficientNetImageProcessor", PREPROCESSOR, "+processor"),
+        ("EfficientNetImageProcessor", PREPROCESSOR | {"include_top": False, "rescale_offset": True}, "+processor"),
+        ("EfficientNetImageProcessor", PREPROCESSOR | {"include_top": False}, ""),
+        ("MobileViTImageProcessor", PREPROCESSOR, "+processor"),
+        ("MobileViTImageProcessor", {}, ""),
+        ("ViTImageProcessor", {}, ""),
+        ("ViTImageProcessor", PREPROCESSOR | {"rescale_factor": 1 / 127.5}, ""),
+        ("ViTImageProcessor", {"do_rescale": False, "do_normalize": False}, ""),
+    ],
+)
+def test_model_gets_the_pixel_values_of_its_own_processor(tmp_path, class_name, options, expected_suffix):
+    model, pixels = save_model(tmp_path), np.uint8(IMAGES * 255)
+    processor = load_processor(
+        tmp_path, image_processor_type=class_name, do_resize=False, do_center_crop=False, **options
+    )
+    inputs = processor([Image.fromarray(item).convert("RGB") for item in pixels], return_tensors="pt")
+    tokens = model(inputs["pixel_values"].float()).last_hidden_state.detach().numpy()
+    backbone = load_backbone(f"hf:{tmp_path}@24")
+    actual = backbone.compute_features(np.float32(pixels / 255))
+    np.testing.assert_allclose(actual, np.c_[tokens[:, 0], tokens[:, 1:].mean(1)], atol=1e-4)
+    assert backbone.identity.endswith(f"@24{expected_suffix}")
+
+
+def test_model_of_0_5_0_keeps_the_pixel_values_that_it_was_trained_on(tmp_path):
+    save_model(tmp_path)
+    expected = load_backbone(name := f"hf:{tmp_path}").compute_features(IMAGES)
+    load_processor(tmp_path, image_processor_type="EfficientNetImageProcessor", **PREPROCESSOR)
+    identity = load_backbone(name).identity
+    earlier = load_model_backbone(identity.removesuffix("+processor"), 32, name)
+    np.testing.assert_array_equal(earlier.compute_features(IMAGES), expected)
+    assert earlier.identity == load_backbone(f"{name}+mean-std").identity != identity
+    assert not np.allclose(load_model_backbone(identity, 32, name).compute_features(IMAGES), expected, atol=0.01)
+
+
+def test_unknown_processor_is_read_only_if_it_has_common_keys(tmp_path):
+    save_model(tmp_path)
+    expected, path = load_backbone(f"hf:{tmp_path}").compute_features(IMAGES), tmp_path / "preprocessor_config.json"
+    with patch.object(transformers.AutoImageProcessor, "from_pretrained", side_effect=ImportError("needs torchvision")):
+        np.testing.assert_array_equal(load_backbone(f"hf:{tmp_path}").compute_features(IMAGES), expected)
+        path.write_text(json.dumps(PREPROCESSOR | {"gamma": 2.2}))
+        with pytest.raises(BackboneError, match=r"sets gamma, .* needs torchvision.*\+mean-std"):
+            load_backbone(f"hf:{tmp_path}")
+
+
+@pytest.mark.parametrize("family", ["CLIP", "Siglip"])
+def test_classifier_needs_no_text_encoder(tmp_path, family):
+    settings = {
+        "vision_config": SIZES,
+        "text_config": {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2},
+    }
+    model = save_model(tmp_path, f"{family}ForImageClassification", settings=settings)
+    mean, deviation = (np.float32(PREPROCESSOR[key])[:, None, None] for key in ("image_mean", "image_std"))
+    inputs = torch.tensor((IMAGES[:, None] - mean) / deviation)
+    tokens = model.vision_model(inputs, interpolate_pos_encoding=True).last_hidden_state.detach().numpy()
+    actual = load_backbone(f"hf:{tmp_path}").compute_features(IMAGES)
+    np.testing.assert_allclose(actual, np.c_[tokens[:, 0], tokens[:, 1:].mean(1)], atol=1e-5)
+
+
+def test_attention_with_a_position_bias_converts_to_onnx(tmp_path):
+    pytest.importorskip("onnxscript")
+    import onnxruntime
+
+    save_model(tmp_path, "BeitForImageClassification", settings=SIZES | {"use_relative_position_bias": True})
+    expected = (backbone := load_backbone(f"hf:{tmp_path}")).compute_features(IMAGES)
+    session = onnxruntime.InferenceSession(backbone.serialize_onnx())
+    np.testing.assert_allclose(
+        session.run(None, {session.get_inputs()[0].name: IMAGES[:, None]})[0], expected, atol=1e-5
+    )
+    np.testing.assert_array_equal(backbone.compute_features(IMAGES), expected)

@@ -8,6 +8,10 @@ from numpy.typing import NDArray
 from padsum.errors import PadsumError
 
 DEFAULT_IMAGE_SIZE: Final = 224
+# An `hf:` identity ends with this if its processor does more than `image_mean` and `image_std` say.
+PROCESSOR_SUFFIX: Final = "+processor"
+# A name with this applies only those two, as the data sets and models of release 0.5.0 did.
+MEAN_STD_SUFFIX: Final = "+mean-std"
 
 
 class BackboneError(PadsumError):

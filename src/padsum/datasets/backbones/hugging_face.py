@@ -2,19 +2,19 @@
 
 import hashlib
 import inspect
-import json
 from pathlib import Path
 from typing import Any, Final
 
 import huggingface_hub
+import numpy as np
 import torch
 import transformers
 
-from padsum.datasets.backbones.backbone import DEFAULT_IMAGE_SIZE, BackboneError
+from padsum.datasets.backbones.backbone import PROCESSOR_SUFFIX, BackboneError
+from padsum.datasets.backbones.image_processor import PREPROCESSOR_NAME, ImageProcessor, Moments
 from padsum.datasets.backbones.torch_module import Normalization, TorchBackbone
 
-_PREPROCESSOR_NAME: Final = "preprocessor_config.json"
-_FILE_PATTERNS: Final = ["config.json", _PREPROCESSOR_NAME, "model*.safetensors", "model.safetensors.index.json"]
+_FILE_PATTERNS: Final = ["config.json", PREPROCESSOR_NAME, "model*.safetensors", "model.safetensors.index.json"]
 
 
 class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
@@ -28,30 +28,48 @@ class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
         )
 
     def forward(self, images: torch.Tensor) -> torch.Tensor:
-        output: torch.Tensor = self.model(pixel_values=images, **self._options).last_hidden_state
+        result = self.model(pixel_values=images, **self._options)
+        output: torch.Tensor = result.feature_maps[-1] if "feature_maps" in result else result.last_hidden_state
         return output.mean((2, 3)) if output.ndim == 4 else torch.cat([output[:, 0], output[:, 1:].mean(1)], dim=1)
 
 
-def load_hugging_face_backbone(source: str, image_size: int | None, device_name: str) -> TorchBackbone:
+class _HuggingFaceBackbone(TorchBackbone):
+    def __init__(self, model: Any, moments: Moments, identity: str, image_size: int, device_name: str) -> None:
+        self._model = model
+        module = torch.nn.Sequential(Normalization(*moments.tolist()), _FeatureModule(model))
+        super().__init__(module, identity, image_size, device_name)
+
+    def serialize_onnx(self) -> bytes:
+        """PyTorch's exporter fails on fused attention with a position bias."""
+        implementation = self._model.config._attn_implementation
+        self._model.set_attn_implementation("eager")
+        try:
+            return super().serialize_onnx()
+        finally:
+            self._model.set_attn_implementation(implementation)
+
+
+def load_hugging_face_backbone(
+    source: str, image_size: int | None, device_name: str, ignores_processor: bool
+) -> TorchBackbone:
     """`source` is a directory or `REPOSITORY[#REVISION]`. The identity has the files' digest, or the commit."""
-    transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call, unused-ignore]
+    library: Any = transformers
+    library.logging.disable_progress_bar()
+    library.logging.set_verbosity_error()  # Every worker would list the checkpoint's unused classifier.
     directory, origin = _locate_files(source)
-    if not (directory / _PREPROCESSOR_NAME).is_file():
-        raise BackboneError(
-            f"{source} has no {_PREPROCESSOR_NAME}; expected an image model, such as facebook/dinov2-small"
-        )
-    preprocessor = json.loads((directory / _PREPROCESSOR_NAME).read_bytes())
-    model = _load_model(directory, source)
-    is_normalized = preprocessor.get("do_normalize", True)
-    if is_normalized and not {"image_mean", "image_std"} <= preprocessor.keys():
-        raise BackboneError(f"{_PREPROCESSOR_NAME} of {source} lacks image_mean or image_std")
-    if not preprocessor.get("do_rescale", True) or abs(preprocessor.get("rescale_factor", 1 / 255) * 255 - 1) > 1e-4:
-        raise BackboneError(f"{_PREPROCESSOR_NAME} of {source} does not rescale pixels to [0, 1]")
-    values = (preprocessor["image_mean"], preprocessor["image_std"]) if is_normalized else (0, 1)
-    mean, deviation = (torch.tensor(item).expand(getattr(model.config, "num_channels", 3)).tolist() for item in values)
-    image_size = image_size or _get_default_size(preprocessor)
-    module = torch.nn.Sequential(Normalization(mean, deviation), _FeatureModule(model))
-    return TorchBackbone(module, f"hf:{origin}@{image_size}", image_size, device_name)
+    processor = ImageProcessor(directory, source)
+    model, missing_names = _load_model(directory, source)
+    channel_count, image_size = getattr(model.config, "num_channels", 3), image_size or processor.get_default_size()
+    moments, has_suffix = (
+        (processor.read_moments(channel_count), False)
+        if ignores_processor
+        else processor.measure_moments(channel_count)
+    )
+    identity = f"hf:{origin}@{image_size}{PROCESSOR_SUFFIX * has_suffix}"
+    backbone = _HuggingFaceBackbone(model, moments, identity, image_size, device_name)
+    if missing_names and np.isnan(backbone.compute_features(np.ones((1, image_size, image_size), np.float32))).any():
+        raise BackboneError(f"{source} lacks {len(missing_names)} weights of its model, such as {missing_names[0]}")
+    return backbone
 
 
 def _locate_files(source: str) -> tuple[Path, str]:
@@ -70,23 +88,18 @@ def _locate_files(source: str) -> tuple[Path, str]:
     return directory, f"{repository}#{directory.name}"
 
 
-def _load_model(directory: Path, source: str) -> Any:
+def _load_model(directory: Path, source: str) -> tuple[Any, list[str]]:
+    """Return the image encoder, and the names of its missing weights. Those are NaN, so that any use of one shows."""
     library: Any = transformers
-    library.logging.set_verbosity_error()  # Every worker would list the checkpoint's unused classifier.
     model, report = library.AutoModel.from_pretrained(
         directory, dtype=torch.float32, use_safetensors=True, trust_remote_code=False, output_loading_info=True
     )
-    if missing_names := sorted(name for name in report["missing_keys"] if not name.startswith("pooler.")):
-        raise BackboneError(f"{source} lacks {len(missing_names)} weights of its model, such as {missing_names[0]}")
-    model = getattr(model, "vision_model", model)  # The image encoder of a model such as CLIP.
-    if "pixel_values" not in inspect.signature(model.forward).parameters:
-        raise BackboneError(f"{source} is a {type(model).__name__}, which takes no images")
-    return model
-
-
-def _get_default_size(preprocessor: dict[str, Any]) -> int:
-    crop_size = preprocessor.get("crop_size") if preprocessor.get("do_center_crop", True) else None
-    size = crop_size or preprocessor.get("size")
-    return int(
-        (size.get("height") or size.get("shortest_edge") if isinstance(size, dict) else size) or DEFAULT_IMAGE_SIZE
-    )
+    encoder = getattr(model, "vision_model", model)  # That of a model such as CLIP.
+    if "pixel_values" not in inspect.signature(encoder.forward).parameters:
+        raise BackboneError(f"{source} is a {type(encoder).__name__}, which takes no images")
+    prefix, tensors = "" if encoder is model else "vision_model.", model.state_dict()
+    missing_names = sorted(name for name in report["missing_keys"] if name.startswith(prefix))
+    for name in missing_names:
+        if tensors[name].is_floating_point():
+            tensors[name].fill_(torch.nan)
+    return encoder, missing_names

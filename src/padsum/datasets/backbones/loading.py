@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 from typing import Final
 
-from padsum.datasets.backbones.backbone import Backbone, BackboneError
+from padsum.datasets.backbones.backbone import MEAN_STD_SUFFIX, PROCESSOR_SUFFIX, Backbone, BackboneError
 from padsum.datasets.backbones.builtin import BUILTIN_IDENTITY, BuiltinBackbone
 from padsum.datasets.devices import CPU, check_device_name
 from padsum.errors import ConfigError
@@ -25,7 +25,10 @@ def load_model_backbone(identity: str, feature_count: int, name: str | None) -> 
         raise ConfigError(f"the model needs the backbone {identity!r}; name its file with --backbone onnx:FILE")
     if name is None and identity.startswith("hf:#"):
         raise ConfigError(f"the model needs the backbone {identity!r}; name its directory with --backbone hf:DIRECTORY")
-    backbone = load_backbone(name or identity)
+    name = name or identity
+    backbone = load_backbone(name)
+    if backbone.identity == identity + PROCESSOR_SUFFIX:
+        backbone = load_backbone(name.removesuffix(PROCESSOR_SUFFIX) + MEAN_STD_SUFFIX)
     if backbone.identity != identity:
         raise BackboneError(f"backbone={backbone.identity!r} differs from the model's {identity!r}")
     if backbone.feature_count != feature_count:
@@ -40,7 +43,10 @@ def load_backbone(name: str, device: str = CPU) -> Backbone:
         raise ConfigError(f"device={device!r} needs a timm: or hf: backbone; backbone={name!r} runs only on the CPU")
     if name in ("builtin", BUILTIN_IDENTITY):
         return BuiltinBackbone()
-    match = _NAME_PATTERN.fullmatch(name)
+    is_hugging_face = name.startswith("hf:")
+    match = _NAME_PATTERN.fullmatch(
+        name.removesuffix(PROCESSOR_SUFFIX).removesuffix(MEAN_STD_SUFFIX) if is_hugging_face else name
+    )
     if match is None:
         raise ConfigError(f"backbone={name!r} must be {BACKBONE_FORMS}")
     kind, source = match["kind"], match["source"]
@@ -55,7 +61,7 @@ def load_backbone(name: str, device: str = CPU) -> Backbone:
         if kind == "hf":
             from padsum.datasets.backbones.hugging_face import load_hugging_face_backbone
 
-            return load_hugging_face_backbone(source, image_size, device)
+            return load_hugging_face_backbone(source, image_size, device, name.endswith(MEAN_STD_SUFFIX))
         from padsum.datasets.backbones.timm_model import load_timm_backbone
 
         return load_timm_backbone(source, image_size, device)
