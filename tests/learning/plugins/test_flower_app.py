@@ -18,6 +18,7 @@ from flwr.client import ClientApp
 from flwr.common import ArrayRecord, Error, Message, RecordDict
 
 from padsum.learning.plugins.flower import create_flower_trainer
+from padsum.learning.plugins.flower_server import _replace_server_runtime
 
 EXAMPLES = Examples(np.float32([[1, 2], [0, -1]]), np.int8([[1], [0]]))
 CONTEXT = TrainerContext(2, ("mass",), {"num-partitions": 40}, 7)
@@ -228,3 +229,97 @@ def test_simulated_job_exports_the_arrays_by_name(tmp_path):
     result = api.simulate_job(job, data, hospital_count=11)
     api.save_model(result.model, tmp_path / "model.safetensors")
     assert (safetensors.numpy.load_file(tmp_path / "model.safetensors")["arrays.bias"] < 0).all()
+
+
+CONFIG_CLIENT = """
+import numpy as np
+from flwr.client import ClientApp
+from flwr.common import ArrayRecord, Message, RecordDict
+
+app = ClientApp()
+
+@app.train()
+def train(msg, context):
+    keys = "lr", "epoch", "server-round", "server_round", "current_round"
+    values = [float(msg.content["config"][key]) for key in keys]
+    return Message(RecordDict({"arrays": ArrayRecord([np.float32(values)])}), reply_to=msg)
+"""
+SCHEDULING_SERVER = """
+import numpy as np
+from flwr.app import ArrayRecord, ConfigRecord
+from flwr.serverapp import ServerApp
+from flwr.serverapp.strategy import FedAvg
+
+app = ServerApp()
+
+class Scheduled(FedAvg):
+    def configure_train(self, server_round, arrays, config, grid):
+        if server_round % 2 == 0:
+            config["lr"] *= 0.5
+        config.update({"epoch": 3 * server_round, "server_round": server_round, "current_round": server_round - 1})
+        return super().configure_train(server_round, arrays, config, grid)
+
+@app.main()
+def main(grid, context):
+    Scheduled().start(grid, ArrayRecord([np.zeros(5)]), num_rounds=9, train_config=ConfigRecord({"lr": 8.0}))
+"""
+LOOP_SERVER = (
+    GRID_SERVER.replace("train.local", "train")
+    .replace('"settings": settings', '"config": settings')
+    .replace('"mu": 3.0', '"epoch": 3, "server_round": 1, "current_round": "1"')
+)
+
+
+def list_configurations(directory, server, round_numbers):
+    with closing(IsolatedTrainer(write_project(directory, CONFIG_CLIENT, server), CONTEXT, 120)) as trainer:
+        rows = []
+        for round_number in round_numbers:
+            trainer.start_round(round_number)
+            rows.append(trainer.train(np.zeros(5, np.float32), EXAMPLES, 0).tolist())
+        return rows
+
+
+def test_app_gets_the_configurations_that_flowers_own_loop_sends(tmp_path):
+    pytest.importorskip("flwr.serverapp.strategy")
+    actual, expected = list_configurations(tmp_path, SCHEDULING_SERVER, range(1, 10)), []
+
+    class Grid:
+        def get_node_ids(self):
+            return [1, 2]
+
+        def pull_messages(self, message_ids):
+            return []
+
+        def send_and_receive(self, messages, **_):
+            if (messages := list(messages))[0].metadata.message_type == "train":
+                config = messages[0].content["config"]
+                expected.append(
+                    [config[key] for key in ("lr", "epoch", "server-round", "server_round", "current_round")]
+                )
+            return []
+
+        push_messages = send_and_receive
+
+    exec(SCHEDULING_SERVER, server := {})
+    with _replace_server_runtime():
+        server["main"](Grid(), None)
+    assert actual == expected
+    assert actual[-1] == [0.5, 27, 9, 9, 8]
+
+
+def test_strategy_that_needs_replies_keeps_its_first_configuration(tmp_path):
+    pytest.importorskip("flwr.serverapp.strategy")
+    server = SCHEDULING_SERVER.replace("*= 0.5", "= self.mean_of_replies")
+    assert list_configurations(tmp_path, server, [4]) == [[8, 3, 4, 4, 3]]
+
+
+def test_round_numbers_of_a_server_without_a_strategy_advance(tmp_path):
+    assert list_configurations(tmp_path, LOOP_SERVER, [1, 4]) == [[0.25, 3, 1, 1, 1], [0.25, 3, 4, 4, 4]]
+
+
+@pytest.mark.parametrize(("key", "value"), [("augment", "False"), ("augment", "no"), ("lr", "0,01")])
+def test_text_is_refused_for_a_boolean_or_a_number_of_the_project(tmp_path, key, value):
+    context = replace(CONTEXT, hospital_id=None, options={key: value})
+    trainer = IsolatedTrainer(write_project(tmp_path, project=PROJECT + "augment = true"), context, 120)
+    with closing(trainer), pytest.raises(TrainerError, match=f"trainer_options.{key}='{value}' is a text"):
+        trainer.describe_model()

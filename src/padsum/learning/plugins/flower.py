@@ -17,7 +17,13 @@ from flwr.proto.recorddict_pb2 import RecordDict as RecordDictMessage
 from numpy.typing import NDArray
 
 from padsum.learning.job import TensorLayout
-from padsum.learning.plugins.flower_app import AppClient, TrainInstruction, capture_instruction, check_train_function
+from padsum.learning.plugins.flower_app import (
+    ROUND_NUMBER_KEYS,
+    AppClient,
+    TrainInstruction,
+    capture_instruction,
+    check_train_function,
+)
 from padsum.learning.plugins.flower_server import FlowerProject, read_project
 from padsum.learning.plugins.forking import seed_global_generators
 from padsum.learning.plugins.roles import NamedArrays, build_layouts
@@ -32,8 +38,6 @@ from padsum.learning.trainer import (
 )
 
 INITIAL_PARAMETERS_OPTION: Final = "initial-parameters"
-# Under Flower, the server's code chooses the key. Its documentation uses these.
-ROUND_NUMBER_KEYS: Final = ("server_round", "server-round", "current_round")
 
 Arrays = list[NDArray[Any]]
 
@@ -86,8 +90,13 @@ class FlowerTrainer:
     """
 
     def __init__(
-        self, create_client: Callable[[RecordDict], Any], context: TrainerContext, needs_process_per_call: bool
+        self,
+        create_client: Callable[[RecordDict], Any],
+        context: TrainerContext,
+        needs_process_per_call: bool,
+        project: FlowerProject | None = None,
     ) -> None:
+        self._project = project or FlowerProject()
         self.state = b""
         self.needs_process_per_call = needs_process_per_call
         self.is_forked = False
@@ -101,6 +110,7 @@ class FlowerTrainer:
 
     def describe_model(self) -> ModelDescription:
         """Return the tensors of a new job. Raise TrainerError if an array needs a declared role."""
+        self._project.check_options(self._context.options)
         initial = _get_initial_arrays(self._open_client()[0], self._context)
         if not (layouts := build_layouts(initial, self._context.tensor_roles)):
             raise TrainerError(
@@ -169,7 +179,7 @@ def create_flower_trainer(target: Any, context: TrainerContext, source_path: Pat
     """
     if isinstance(target, ClientApp):
         project = read_project(source_path) if source_path else FlowerProject()
-        return FlowerTrainer(_bind_app(target, project, context), context, needs_process_per_call=True)
+        return FlowerTrainer(_bind_app(target, project, context), context, needs_process_per_call=True, project=project)
     if callable(target) and (create_client := _bind_client_function(target, context)):
         return FlowerTrainer(create_client, context, needs_process_per_call=True)
     get_client: Callable[[], Any] = cache(target) if callable(target) else lambda: target

@@ -1,5 +1,6 @@
 """A Flower `ClientApp` with `@app.train` as a `NumPyClient`. See journal/decisions/flower-apps.md."""
 
+import logging
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Mapping
@@ -10,10 +11,15 @@ from flwr.client import ClientApp, NumPyClient
 from flwr.common import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from numpy.typing import NDArray
 
-from padsum.learning.plugins.flower_server import capture_train_message
+from padsum.learning.plugins.flower_server import StrategyCall, capture_train_message
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
-_SERVER_ROUND_KEY: Final = "server-round"
+# Under Flower, the server's code chooses the key. Its documentation uses these.
+ROUND_NUMBER_KEYS: Final = ("server_round", "server-round", "current_round")
+
+Configs = Mapping[str, Mapping[str, Any]]
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -22,17 +28,39 @@ class TrainInstruction:
 
     arrays: Mapping[str, NDArray[Any]]
     arrays_key: str = "arrays"
-    configs: Mapping[str, Mapping[str, Any]] = field(default_factory=lambda: {"config": {}})
+    configs: Configs = field(default_factory=lambda: {"config": {}})
     message_type: str = "train"
+    strategy_call: StrategyCall | None = None
+
+    def build_configs(self, round_number: int) -> Configs:
+        """Return the configurations that the server sends in `round_number`, which counts from 1."""
+        later_configs = self._configure_round(round_number)
+        configs = {name: dict(later_configs.get(name, first)) for name, first in self.configs.items()}
+        for name, first in self.configs.items():
+            for key in first.keys() & ROUND_NUMBER_KEYS:
+                if configs[name].get(key) == first[key] and str(first[key]).isdecimal():
+                    configs[name][key] = type(first[key])(int(first[key]) + round_number - 1)
+        return configs
+
+    def _configure_round(self, round_number: int) -> Configs:
+        if self.strategy_call is None or round_number == 1:
+            return {}
+        try:
+            message = self.strategy_call.configure_later_round(round_number - 1)
+        except Exception:
+            logger.warning("the strategy needs the replies that padsum masks, so its first configuration stays")
+            return {}
+        return {} if message is None else _copy_configs(message)
 
 
 def capture_instruction(server_app: Any, run_config: Mapping[str, Any]) -> TrainInstruction:
-    message = capture_train_message(server_app, run_config)
+    message, strategy_call = capture_train_message(server_app, run_config)
     key, arrays = _get_only_arrays(message, "the ServerApp's train message")
-    configs = {name: dict(record) for name, record in message.content.config_records.items()}
-    for config in configs.values():
-        config.pop(_SERVER_ROUND_KEY, None)
-    return TrainInstruction(arrays, key, configs, message.metadata.message_type)
+    return TrainInstruction(arrays, key, _copy_configs(message), message.metadata.message_type, strategy_call)
+
+
+def _copy_configs(message: Message) -> Configs:
+    return {name: dict(record) for name, record in message.content.config_records.items()}
 
 
 def check_train_function(app: ClientApp, message_type: str | None = None) -> None:
@@ -60,7 +88,7 @@ class AppClient(NumPyClient):  # type: ignore[misc, unused-ignore]
     def fit(self, parameters: list[NDArray[Any]], config: dict[str, Any]) -> tuple[list[NDArray[Any]], int, Any]:
         instruction, context = self._instruction, self._app_context
         content = RecordDict({instruction.arrays_key: self._create_array_record(parameters)})
-        for key, values in instruction.configs.items():
+        for key, values in instruction.build_configs(config[ROUND_NUMBER_KEYS[0]]).items():
             content[key] = ConfigRecord({**config, **values, **self._overrides})
         metadata = Metadata(
             run_id=context.run_id,

@@ -1,11 +1,13 @@
-"""What a Flower project's server side gives a `ClientApp`: the run configuration and the first train message."""
+"""What a Flower project's server side gives a `ClientApp`: the run configuration and the train messages."""
 
+import inspect
 import logging
 import pkgutil
 import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import wraps
 from pathlib import Path
 from typing import Any, Final, NoReturn
 
@@ -15,6 +17,7 @@ from flwr.common.config import flatten_dict
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
 _NODE_COUNT: Final = 1000  # A strategy waits until its `min_available_nodes` have connected.
+_MIN_REPLAYED_NODE_COUNT: Final = 64  # A replayed round takes time for each node.
 
 
 @dataclass(frozen=True)
@@ -26,6 +29,15 @@ class FlowerProject:
 
     def import_server_app(self) -> Any:
         return pkgutil.resolve_name(self.server_app_path) if self.server_app_path else None
+
+    def check_options(self, options: Mapping[str, Any]) -> None:
+        """Refuse a text in place of a Boolean or a number. Any text but the empty one would be true."""
+        for key, default in self.run_config.items():
+            if isinstance(options.get(key), str) and not isinstance(default, str):
+                raise TrainerError(
+                    f"trainer_options.{key}={options[key]!r} is a text, but pyproject.toml has {key} = "
+                    f"{str(default).lower()}; write a value of that type, without quotes"
+                )
 
 
 def read_project(source_path: Path) -> FlowerProject:
@@ -48,8 +60,11 @@ class _MessageSent(BaseException):
 
 
 class _RecordingGrid:
+    def __init__(self, node_count: int = _NODE_COUNT) -> None:
+        self._node_count = node_count
+
     def get_node_ids(self) -> list[int]:
-        return list(range(1, _NODE_COUNT + 1))
+        return list(range(1, self._node_count + 1))
 
     def send_and_receive(self, messages: Iterable[Message], **_: object) -> NoReturn:
         message = next(iter(messages), None)
@@ -61,15 +76,62 @@ class _RecordingGrid:
     push_messages = send_and_receive
 
 
-def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> Message:
-    """Run `server_app` until it sends its first message, and return that."""
-    context = Context(run_id=0, node_id=0, node_config={}, state=RecordDict(), run_config=dict(run_config))
-    try:
+@dataclass(frozen=True)
+class StrategyCall:
+    """The arguments of a strategy's first `configure_train`."""
+
+    strategy: Any
+    server_round: int
+    arrays: Any
+    config: Any
+
+    def configure_later_round(self, round_count: int) -> Message | None:
+        """Return the message of `round_count` rounds later. The strategy keeps its state, so call this only once."""
+        strategy, last_round = self.strategy, self.server_round + round_count
+        limits = [getattr(strategy, name, 0) for name in ("min_available_nodes", "min_train_nodes")]
+        grid = _RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
         with _replace_server_runtime():
+            # An app's own schedule may change the configuration in place. Flower's strategies have none.
+            if not strategy.configure_train.__module__.startswith("flwr."):
+                for server_round in range(self.server_round + 1, last_round):
+                    list(strategy.configure_train(server_round, self.arrays, self.config, grid))
+            return next(iter(strategy.configure_train(last_round, self.arrays, self.config, _RecordingGrid())), None)
+
+
+def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> tuple[Message, StrategyCall | None]:
+    """Run `server_app` until it sends its first message. Return that, and the call that made it, if a strategy did."""
+    context = Context(run_id=0, node_id=0, node_config={}, state=RecordDict(), run_config=dict(run_config))
+    calls: list[StrategyCall] = []
+    try:
+        with _replace_server_runtime(), _record_strategy_calls(calls):
             server_app(_RecordingGrid(), context)
     except _MessageSent as sent:
-        return sent.message
+        return sent.message, next(iter(calls), None)
     raise TrainerError("the ServerApp has ended without sending a train message")
+
+
+@contextmanager
+def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
+    """Every strategy class is patched, because an app may define its own `start` or its own loop."""
+
+    def wrap_method(method: Any) -> Any:
+        @wraps(method)
+        def configure_train(*arguments: Any, **options: Any) -> Any:
+            calls.append(StrategyCall(*inspect.signature(method).bind(*arguments, **options).args[:4]))
+            return method(*arguments, **options)
+
+        return configure_train
+
+    with ExitStack() as stack:
+        strategy_types = []
+        with suppress(ImportError):
+            strategy_types.append(pkgutil.resolve_name("flwr.serverapp.strategy:Strategy"))
+        while strategy_types:
+            strategy_types += (strategy_type := strategy_types.pop()).__subclasses__()
+            if method := vars(strategy_type).get("configure_train"):
+                stack.callback(setattr, strategy_type, "configure_train", method)
+                strategy_type.configure_train = wrap_method(method)
+        yield
 
 
 @contextmanager
