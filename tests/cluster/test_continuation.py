@@ -22,3 +22,47 @@ def test_continuation_omits_a_removed_member_of_the_cohort(tmp_path):
         assert "The cohort omits hospital 11" in run_padsum(*start, "--set=name=other").stdout
         result = run_padsum(*start, f"--set=hospital_ids={list(range(13))}", expected_exit_code=2)
         assert "job.hospital_ids has hospital 11" in result.stderr
+
+
+PLUGIN_SOURCE = """
+from pathlib import Path
+
+import numpy as np
+
+Path(__file__).with_suffix(".imported").touch()
+
+
+class Trainer:
+    def __init__(self, context):
+        pass
+
+    def get_initial_parameters(self):
+        return np.zeros(5, np.float32)
+
+    def train(self, parameters, examples, seed):
+        return parameters
+
+    def predict(self, parameters, features):
+        raise NotImplementedError
+"""
+
+
+def test_model_file_runs_only_the_trainer_that_the_user_names(tmp_path):
+    (tmp_path / "plugin.py").write_text(PLUGIN_SOURCE)
+    trainer, marker_path = f"{tmp_path}/plugin.py:Trainer", tmp_path / "plugin.imported"
+    with start_cluster(tmp_path) as cluster:
+        directory = cluster.directory
+        cluster.wait_for_rounds(1)
+        run_padsum("job", "stop", directory, "--yes")
+        run_padsum("job", "start", directory, "--trainer", trainer, "--set=backbone=none")
+        run_padsum("job", "stop", directory, "--yes")
+        run_padsum("export", directory, "--output", model_path := tmp_path / "received.safetensors")
+        marker_path.unlink()
+
+        start = ["job", "start", directory, "--initial-model", model_path, "--same-settings", "--dry-run"]
+        assert "name it with --trainer" in run_padsum(*start, expected_exit_code=2).stderr
+        assert not marker_path.exists()
+
+        continue_job(run_padsum("job", "resume", directory, expected_exit_code=1).stderr, tmp_path)
+        assert marker_path.exists()
+        assert cluster.call_operator(lambda client: client.get_progress(3)).job.trainer == trainer

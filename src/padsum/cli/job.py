@@ -1,5 +1,6 @@
 """`padsum job`: start, change, pause, resume and stop training jobs."""
 
+import json
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -25,6 +26,7 @@ DryRunOption = Annotated[
 ]
 TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="In seconds.")]
 DetachOption = Annotated[bool, typer.Option("--no-wait", help="Only start the job. `padsum report` has its result.")]
+TrainerOption = Annotated[str | None, typer.Option(help="The import path of the model's plug-in.")]
 
 
 @app.command("start")
@@ -41,6 +43,7 @@ def start_job(
     has_same_settings: Annotated[
         bool, typer.Option("--same-settings", help="Take the job keys of --initial-model in place of the defaults.")
     ] = False,
+    trainer: TrainerOption = None,
     is_dry_run: DryRunOption = False,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
@@ -50,7 +53,10 @@ def start_job(
 
     if has_same_settings and weights_path is None:
         raise typer.BadParameter("--same-settings needs --initial-model")
-    base_job = read_job_settings(weights_path) if has_same_settings and weights_path else None
+    if trainer is not None:
+        assignments = [*(assignments or ()), f"trainer={json.dumps(trainer, ensure_ascii=False)}"]
+    named_trainer = jobs.read_job_keys(job_path, assignments).get("trainer")
+    base_job = read_job_settings(weights_path, named_trainer) if has_same_settings and weights_path else None
     job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
     if base_job is not None and base_job.hospital_ids and job.hospital_ids == base_job.hospital_ids:
         job = call_coordinators(directory, lambda client: omit_removed_hospitals(client, job, typer.echo))
@@ -62,7 +68,7 @@ def evaluate_model(
     directory: OperatorArgument,
     weights_path: Annotated[Path, typer.Argument(metavar="MODEL", help="A safetensors file from `padsum export`.")],
     assignments: AssignmentsOption = None,
-    trainer: Annotated[str | None, typer.Option(help="The import path of the model's plug-in.")] = None,
+    trainer: TrainerOption = None,
     prevalence: PrevalenceOption = None,
     timeout_s: TimeoutOption = float("inf"),
     is_detached: DetachOption = False,

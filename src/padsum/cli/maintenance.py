@@ -153,7 +153,7 @@ def recover_log(
     from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_recovery_cause, find_leader_status
-    from padsum.operations.continuation import describe_continuation
+    from padsum.operations.continuation import describe_continuations
     from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
@@ -174,5 +174,7 @@ def recover_log(
         print("The coordinators have found a leader without a forced recovery. Nothing was given up.")
     else:
         print("The coordinators have a leader again.")
-        continuations = filter(None, (describe_continuation(directory, job) for job in plan.ended_jobs))
-        print("\n".join(continuations) or "Start the next job with `padsum job start`.")
+        continuations = call_coordinators(
+            directory, lambda client: describe_continuations(client, directory, plan.ended_jobs)
+        )
+        print(continuations or "Start the next job with `padsum job start`.")

@@ -1,7 +1,7 @@
 """How the work of a job that has ended goes on in a new job, from its last model."""
 
 import shlex
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -10,16 +10,22 @@ from msgspec.structs import replace
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
 from padsum.formatting import format_ids
 from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec, PrivacySettings
+from padsum.learning.plugins.prediction import check_trainer_path
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
+from padsum.operations.job_list import fetch_remaining_progress
 from padsum.operations.results import find_job
 
 Result = TypeVar("Result")
 
 
-def describe_continuation(directory: Path, job: JobInfo | None, *options: str) -> str:
+async def describe_continuations(client: OperatorClient, directory: Path, jobs: Iterable[JobInfo]) -> str:
+    return "\n".join(filter(None, [await _describe_continuation(client, directory, job) for job in jobs]))
+
+
+async def _describe_continuation(client: OperatorClient, directory: Path, job: JobInfo) -> str:
     """Return the commands that continue `job`, or an empty string if no model of it is known."""
-    if job is None or job.planned_round_count is None:
+    if job.planned_round_count is None:
         return ""
     path = f"job-{job.number}-{job.job_id}.safetensors"
     round_count = max(job.planned_round_count - job.round_count, min(job.planned_round_count, MIN_FINAL_JOB_ROUNDS))
@@ -27,9 +33,13 @@ def describe_continuation(directory: Path, job: JobInfo | None, *options: str) -
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
     start += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
     start += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
+    if (progress := await fetch_remaining_progress(client, job)) is not None:
+        start += [f"--trainer={progress.job.trainer}"] * progress.job.has_plugin
+        # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
+        start += [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * progress.has_record_level_rounds
     return (
         f"To continue job {job.number} from its last model, as a new job with a new privacy budget:\n"
-        f"  padsum {shlex.join(export)} && padsum {shlex.join([*start, *options])}"
+        f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
     )
 
 
@@ -46,14 +56,14 @@ async def change_job(
         job = await find_job(client, job.number)
         if job.status == "ended":
             raise
-        # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
-        is_unprotected = (await client.get_progress(job.number)).has_record_level_rounds
-        options = [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * is_unprotected
-        raise JobStateError(f"{error}\n{describe_continuation(directory, job, *options)}") from None
+        raise JobStateError(f"{error}\n{await _describe_continuation(client, directory, job)}") from None
 
 
-def read_job_settings(weights_path: Path) -> JobSpec:
-    return load_weights(weights_path).job
+def read_job_settings(weights_path: Path, named_trainer: str | None) -> JobSpec:
+    """Return the job of a model file. That of a plug-in needs `named_trainer`, which must come from the user."""
+    if (job := load_weights(weights_path).job).has_plugin:
+        check_trainer_path(job, named_trainer)
+    return job
 
 
 async def omit_removed_hospitals(

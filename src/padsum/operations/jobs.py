@@ -176,12 +176,18 @@ def build_job(
     table = {} if base_job is None else build_table(base_job)
     if data_directory is not None:
         table |= get_job_fields(read_manifest(data_directory))
+    return convert_table(merge_tables(table, read_job_keys(job_path, assignments)), JobSpec, job_path or "the job")
+
+
+def read_job_keys(job_path: Path | None, assignments: list[str] | None) -> Table:
+    """Return the keys that the user gives, in the file or in the assignments."""
     file_table = {} if job_path is None else read_table(job_path)
     if job_path is not None and not file_table:
         raise ConfigError(f"{job_path} has no keys; omit it to use the defaults")
-    table = merge_tables(table, _select_job_table(file_table, ignored_keys=_list_federation_keys(file_table)))
-    table = merge_tables(table, _select_job_table(parse_overrides(assignments or ()), ignored_keys=set()))
-    return convert_table(table, JobSpec, job_path or "the job")
+    return merge_tables(
+        _select_job_table(file_table, ignored_keys=_list_federation_keys(file_table)),
+        _select_job_table(parse_overrides(assignments or ()), ignored_keys=set()),
+    )
 
 
 def _list_federation_keys(table: Table) -> set[str]:
