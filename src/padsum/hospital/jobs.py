@@ -33,6 +33,7 @@ from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
 
 LEDGER_STORE_INTERVAL_S = 1.0
+LEDGER_REFRESH_INTERVAL_S = 2.0
 # A call is short if it takes at most this long, or as long as `learning.min_training_s` makes every call.
 SHORT_CALL_S = 2.0
 
@@ -79,6 +80,7 @@ class HospitalJobs:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._catalog.run())
                 tasks.create_task(self._store_ledger())
+                tasks.create_task(self._refresh_ledger())
                 tasks.create_task(_copy_restrictions(self._site.consent))
 
     def close(self) -> None:
@@ -217,6 +219,21 @@ class HospitalJobs:
             )
             self._end_unused_calls()
         self._request_recheck()
+
+    async def _refresh_ledger(self) -> None:
+        """A job of another federation on one of the data sets takes budget when it starts, and may release some."""
+        budget, problems = self._learning.budget, dict[str, str]()
+        while True:
+            await asyncio.sleep(LEDGER_REFRESH_INTERVAL_S)
+            for name in budget.ledger.list_covered_datasets():
+                try:
+                    if await asyncio.to_thread(budget.refresh_ledger, name):
+                        self._handle_change()
+                    problems.pop(name, None)
+                except (PadsumError, OSError) as error:
+                    if problems.get(name) != str(error):
+                        logger.error("cannot read the other privacy ledgers of data set %s: %s", name, error)
+                    problems[name] = str(error)
 
     async def _store_ledger(self) -> None:
         """Store restored costs and accepted revisions also while no update is computed. The status reads the file."""

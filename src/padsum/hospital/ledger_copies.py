@@ -98,6 +98,9 @@ class _CoveringLedger(PrivacyLedger):
         self._writers.setdefault(dataset_directory, _CopyWriter(reader, own)).copy = own
         return {copy.hospital_id for copy in former_copies}
 
+    def list_covered_datasets(self) -> list[str]:
+        return list(self._named_writers)
+
     def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
         if (writer := self._named_writers.get(name)) is not None:
             self._merge_copies(writer.copy, writer.reader.read_other_copies(), started_job_ids, membership)

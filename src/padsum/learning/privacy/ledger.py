@@ -132,6 +132,10 @@ class PrivacyLedger:
     def name_datasets(self, directories: Mapping[str, Path]) -> None:
         """Set the data sets for `cover_dataset`, after `adopt_copies` of each."""
 
+    def list_covered_datasets(self) -> list[str]:
+        """Return the names of the data sets in which this ledger keeps a copy."""
+        return []
+
     def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
         """Take over the other ledgers in the data set `name` again, if this ledger keeps a copy there."""
 
