@@ -16,7 +16,14 @@ from tests.simulation.budgets import BudgetChecker
 from tests.simulation.checker import Cohort, decode_frame
 from tests.simulation.federation import Simulation
 from tests.simulation.read_faults import READ_FAULT_KINDS, ReadFaults
-from tests.simulation.sites import SECOND_DATASET_NAME, SIGNER, SITE_WITHOUT_SECOND_DATASET, Administrator, patch_sites
+from tests.simulation.sites import (
+    DATASET,
+    SECOND_DATASET_NAME,
+    SIGNER,
+    SITE_WITHOUT_SECOND_DATASET,
+    Administrator,
+    patch_sites,
+)
 from tests.support.learning import build_job
 
 HOSPITAL_COUNT = 13
@@ -86,6 +93,11 @@ class JobSimulation(Simulation):
 
     async def continue_job(self, leadership, models):
         """`_run_operator` starts new ones."""
+
+    def prepare_site(self, hospital_id, site):
+        site.datasets, self.ledgers[self.hospitals[hospital_id]] = {"default": DATASET}, site.budget.ledger
+        if hospital_id != SITE_WITHOUT_SECOND_DATASET:
+            site.datasets[SECOND_DATASET_NAME] = DATASET
 
     def send_request(self, request):
         async def call_coordinator(machine):

@@ -112,9 +112,7 @@ async def run_site(simulation, config, *, observer, environment):
 
     def create_learning_site(*arguments):
         site = open_learning_site(*arguments)
-        site.datasets, simulation.ledgers[process.machine] = {"default": DATASET}, site.budget.ledger
-        if process.machine.node_id != SITE_WITHOUT_SECOND_DATASET:
-            site.datasets[SECOND_DATASET_NAME] = DATASET
+        simulation.prepare_site(process.machine.node_id, site)
         return site
 
     environment = dataclasses.replace(
