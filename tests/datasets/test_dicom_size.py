@@ -54,3 +54,10 @@ def test_longer_padding_needs_the_option_also_when_it_is_cached(tmp_path):
     np.testing.assert_array_equal(*features)
     with pytest.raises(DataError, match="--trust-dicom-size"):
         api.import_data(tmp_path, tmp_path / "dataset")
+
+
+def test_unreadable_size_does_not_hide_what_the_file_holds(tmp_path):
+    content = encode_dicom(PIXELS, Modality="SR", NumberOfFrames=19).replace(b"IS\x02\x0019", b"IS\x02\x001A")
+    (path := tmp_path / "a.dcm").write_bytes(content)
+    with pytest.warns(UserWarning, match="Invalid value"):
+        assert read_image_header(path).other_content == "a document (Modality=SR)"

@@ -82,6 +82,14 @@ def test_public_layout_needs_no_option(tmp_path, header):
     assert read_values(tmp_path, "Edema", header=header) == [1, 0, 0]
 
 
+def test_finding_in_a_second_column_needs_a_decision_too(tmp_path):
+    header = "file,patient,diagnosis,secondary diagnosis"
+    with pytest.raises(DataError, match=r"line 4: .* names 'COVID-19'.*--other-findings negative"):
+        read_values(tmp_path, "mass,COVID-19", "mass,", header)
+    assert read_values(tmp_path, "mass,COVID-19", "mass,", header, other_findings="negative") == [1, 0, 0]
+    assert read_values(tmp_path, "mass,hernia", "mass,\nhernia,", header) == [1, 0, 0]
+
+
 def test_class_of_an_archive_that_is_no_label_needs_a_decision(tmp_path):
     arrays = {"features": np.eye(3, 8), "labels": [0, 1, 2], "label_names": ["pneumonia", "normal", "COVID-19"]}
     np.savez(path := tmp_path / "source.npz", patient_ids=[1, 2, 3], **arrays)

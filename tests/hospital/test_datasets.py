@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 
 from padsum.config.site import read_site_settings
 from padsum.datasets.dataset import DataError
+from padsum.datasets.policy import Selection
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.environment import HospitalEnvironment
@@ -20,11 +22,12 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model
 from padsum.learning.plugins.messages import pinned_descriptors
-from padsum.operations.doctor import check_bundle
+from padsum.operations.doctor import _check_data, check_bundle
 from padsum.operations.site import change_settings
 from padsum.operations.site_resources import add_dataset, permit_trainer, remove_dataset
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import JobAccepted
+from tests.support.cluster import run_padsum
 from tests.support.learning import build_dataset, build_job, upload_update
 from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.waiting import wait_until_async
@@ -228,3 +231,19 @@ async def test_truncated_file_is_not_read(config, jobs):
     with pytest.raises(JobRefusedError, match="is damaged"):
         contributor.compute(model)
     assert any("truncated to 0 bytes" in problem for problem in jobs.list_problems())
+
+
+async def test_import_of_an_earlier_release_is_reported_and_refused_until_it_is_confirmed(config, jobs):
+    contributor, model = start_job(jobs, "adults")
+    save_dataset(directory := config.bundle_directory / "adults", replace(build_dataset(20), selection=Selection()))
+    add_dataset(config, "adults", directory)
+    jobs.reload_settings()
+    await wait_until_async(lambda: any("--confirm-negatives" in problem for problem in jobs.list_problems()))
+    assert _check_data(config, directory)[0] == "warning"
+    with pytest.raises(JobRefusedError, match="earlier release"):
+        contributor.compute(model)
+    earlier = contributor.site.datasets["adults"]
+    await asyncio.to_thread(run_padsum, "data", "upgrade", directory, "--confirm-negatives")
+    await wait_until_async(lambda: contributor.site.datasets["adults"] is not earlier)
+    upload_update(contributor, model)
+    assert not any(jobs.list_problems()) and _check_data(config, directory)[0] == "ok"

@@ -26,12 +26,13 @@ def describe_size_conflict(dicom: pydicom.Dataset) -> str:
     element = dicom.get_item("PixelData", keep_deferred=True)
     if not isinstance(element, RawDataElement) or element.length == _UNDEFINED_LENGTH:
         return ""
-    rows, columns, bit_count, sample_count, frame_count = (
-        int(get_number(dicom, keyword) or 0)
-        for keyword in ("Rows", "Columns", "BitsAllocated", "SamplesPerPixel", "NumberOfFrames")
-    )
+    keywords = "Rows", "Columns", "BitsAllocated", "SamplesPerPixel", "NumberOfFrames"
+    try:
+        rows, columns, bit_count, sample_count, frame_count = (int(get_number(dicom, name) or 0) for name in keywords)
+    except ImageError:
+        return ""  # The decoder names this fault and the next ones, unless the file is left out.
     if not (rows and columns and bit_count) or frame_count > 1:
-        return ""  # The decoder names these faults.
+        return ""
     if get_code(dicom, "PhotometricInterpretation") == "YBR_FULL_422":
         sample_count = 2  # Two pixels share their color samples.
     pixel_bytes = bit_count * max(sample_count, 1) / 8

@@ -92,6 +92,8 @@ def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions)
         labels = _read_findings(table, finding_index, label_map, options)
         other_columns = [name for name in text_columns if name not in (table.columns[finding_index], _SENTENCE_COLUMN)]
         _check_other_columns(table, other_columns, labels, label_map)
+        if options.other_findings != "negative":
+            _check_further_findings(table, list(filter(_is_finding_column, other_columns)), labels, label_map)
         _check_status_columns(table, [name for name in other_columns if _is_value_column(name)], labels)
         return labels
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
@@ -154,7 +156,7 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
     column_indices = {column: table.columns.index(column) for column in columns}
 
     # Other text, such as an indication or a report, may mention a finding without asserting it.
-    finding_columns = {column for column in columns if _ORDINAL_PATTERN.sub("", column).strip("_") in _FINDING_COLUMNS}
+    finding_columns = set(filter(_is_finding_column, columns))
 
     @lru_cache(maxsize=4096)
     def list_label_indices(cell: str, has_variants: bool) -> list[int]:
@@ -175,6 +177,31 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
                         f"column {column!r} names {labels.names[index]!r}, but the column of findings does not; "
                         "join the two columns, or select one with --findings-column",
                     )
+
+
+def _check_further_findings(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
+    """As in the first column of findings, a name that is no label may be a subtype of one."""
+    decided_keys = set(map(get_name_key, (*labels.names, *NO_FINDING_NAMES)))
+
+    @lru_cache(maxsize=4096)
+    def find_undecided_name(cell: str) -> str | None:
+        names = (name for name in split_findings(cell) if parse_code(name) is None and not label_map.find_source(name))
+        names = (name for name in names if not any(is_negation(name, label) for label in labels.names))
+        return next((name for name in names if get_name_key(name) not in {"", *decided_keys}), None)
+
+    for column in columns:
+        index = table.columns.index(column)
+        for (line_number, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+            if NEGATIVE in values and (name := find_undecided_name(cells[index])):
+                raise table.create_error(
+                    line_number,
+                    f"column {column!r} names {name!r}, which may or may not rule out the labels; join the two columns "
+                    "of findings, give it a row in --label-map, or pass --other-findings negative",
+                )
+
+
+def _is_finding_column(column: str) -> bool:
+    return _ORDINAL_PATTERN.sub("", column).strip("_") in _FINDING_COLUMNS
 
 
 def _check_status_columns(table: LabelTable, columns: list[str], labels: Labels) -> None:
