@@ -5,6 +5,7 @@ from collections import Counter, deque
 
 import numpy as np
 
+from padsum.errors import PadsumError
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
 from padsum.protocol import log, messages
@@ -256,7 +257,11 @@ class Script:
                 self.masked_sums[item.body.round_id] = item.blobs[0]
             self.leader.handle_commit(item, self._append_entry(item.body), self.now)
         elif isinstance(item, effects.Calculate):
-            self.hospitals[hospital_id].handle_calculation(item, item.compute())
+            try:
+                result = item.compute()
+            except PadsumError as error:
+                result = error
+            self.hospitals[hospital_id].handle_calculation(item, result)
             self._poll_hospital(hospital_id)
         elif isinstance(item, messages.Hello):
             self.leader.handle_hello(hospital_id, item, self.now)

@@ -1,6 +1,7 @@
 """The sum that is revealed only once, with real state machines and real records of the sites."""
 
 import itertools
+import math
 
 import msgspec
 import pytest
@@ -57,10 +58,12 @@ class RecordingEncoder(Encoder):
     def get_weight(self, model):
         return float(self.record.can_upload(KEY) or not model.is_release())
 
-    def encode(self, contribution, model, encoding, honest_count, plan_hash):
-        if model.is_release(encoding):
-            self.record.begin_upload(KEY, plan_hash)
-        return super().encode(contribution)
+    def encode_release(self, contribution, model, plan):
+        self.record.begin_upload(KEY, plan.plan_hash)
+        return self.encode(contribution)
+
+    def describe_release(self, model):
+        return None, b""
 
 
 class ReleaseScript(Script):
@@ -203,6 +206,25 @@ def test_only_one_of_several_first_jobs_attempts_the_release_and_the_others_awai
     script.run_for(5)
     assert (weight_limit, script.count_records()) == (1, participant_count)
     assert len({event.job_id for event in script.get_events(PlanAccepted)}) == 1
+
+
+def test_a_release_awaits_an_inherited_job_whose_model_is_still_being_loaded():
+    script = ReleaseJobScript()
+    for job_id in "ab":
+        script.start_job(job_id)
+    script.run_until_sent(Response)
+    (closed,) = script.get_bodies(log.RoundClosed).values()
+    script.replace_leader()
+    loading_job = script.leader.jobs.pop(closed.job_id)
+    script.leader.opener.remove_job(closed.job_id)
+    script.leader._shared.job_deadlines.set_deadline(closed.job_id, math.inf)
+    script.leader._shared.rounds.clear()
+    script.leader._shared.round_job_ids.clear()
+    script.delay_messages()
+    script.run_for(5)
+    assert {event.job_id for event in script.get_events(PlanAccepted)} == {closed.job_id}
+    script.leader.add_job(closed.job_id, loading_job.history, script.masked_sums, None, script.now)
+    assert script.save_first_round() == (1, HOSPITAL_COUNT)
 
 
 @pytest.mark.parametrize("collusion_threshold", [1, 4, 8])

@@ -25,9 +25,16 @@ class BudgetChecker:
         self._releases[id(update)] = Release(job_id, split, (weight / noise_deviation) ** 2)
 
     def sum_costs(self):
-        """Return the costs of the closed rounds, by hospital ID, job ID and split."""
-        costs = defaultdict(lambda: defaultdict(Counter))
+        """Return the costs of the closed rounds, by hospital ID, job ID and split.
+
+        A feature statistic that repeats the list and every integer of an earlier one has the same sum, and no cost.
+        """
+        costs, statistics = defaultdict(lambda: defaultdict(Counter)), []
         for round_ in self._checker.rounds.values():
+            if round_.participant_ids and "site_count" in round_.plan:
+                if (updates := {key: round_.updates[key] for key in round_.participant_ids}) in statistics:
+                    continue
+                statistics.append(updates)
             for hospital_id in round_.participant_ids or ():
                 release = self._releases[id(round_.updates[hospital_id])]
                 costs[hospital_id][release.job_id][release.split] += release.cost

@@ -16,7 +16,12 @@ from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import copy_logged_costs, summarize_job
 from padsum.coordinator.requests import JobEndedError, JobStateError
-from padsum.coordinator.statistics import attach_statistic, describe_partial_release, find_statistic_sources
+from padsum.coordinator.statistics import (
+    attach_statistic,
+    describe_partial_release,
+    list_jobs_with_source,
+    supply_statistic,
+)
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning.model import GlobalModel, has_settings, load_model
@@ -69,7 +74,7 @@ class JobControl:
                         changes[job_id] = tasks.create_task(_retry_change(self._end_lost_start, job_id))
                 if (next_id := self._find_startable_job()) is not None and next_id not in changes:
                     changes[next_id] = tasks.create_task(_retry_change(self._start_queued_job, next_id))
-                for job_id in sorted(find_statistic_sources(self.term.leader.jobs).keys() - changes.keys()):
+                for job_id in sorted(list_jobs_with_source(self.term.leader.jobs) - changes.keys()):
                     if self.term.leader.state.get_job(job_id).is_active:
                         changes[job_id] = tasks.create_task(_retry_change(self._share_statistic, job_id))
                 await self.term.jobs_changed.wait(RETRY_INTERVAL_S)
@@ -220,9 +225,8 @@ class JobControl:
     async def _share_statistic(self, job_id: str) -> None:
         async with self.term.quiesce_job(job_id):
             model, job = await self._wait_for_model(job_id), self._require_job(job_id)
-            source = find_statistic_sources(self.term.leader.jobs).get(job_id)
-            if source is not None and job.status is not None and job.is_active:
-                await self._commit_version(job_id, job.status, model.reuse_statistic(source))
+            if job.status is not None and job.is_active and (changed := supply_statistic(self.term.leader.jobs, model)):
+                await self._commit_version(job_id, job.status, changed)
 
     async def _pause_failing_job(self, job_id: str) -> None:
         async with self.term.quiesce_job(job_id):

@@ -72,9 +72,8 @@ def read_progress(model_path: Path) -> JobProgress | None:
 def read_statistic(data_directory: Path, statistic_key: str, job_id: str) -> bytes:
     """Return `export_statistic` of a readable version of that job that has the statistic, or no bytes."""
     paths: list[Path] = []
-    with contextlib.suppress(OSError, KeyError):
-        paths.append(model_path := list_model_paths(data_directory)[job_id])
-        paths += list_replaced_paths(model_path)
+    with contextlib.suppress(OSError):
+        paths = list_directory(data_directory / MODEL_DIRECTORY_NAME, f"*-{job_id}.*")
     for path in paths:
         with contextlib.suppress(OSError, PadsumError):
             if (model := load_model(read_model(path))).has_statistic and model.statistic_key == statistic_key:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +19,7 @@ from padsum.learning import encoding
 from padsum.learning.admission import JobVerifier, check_model_format, check_negatives
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
+from padsum.learning.feature_statistic.layout import CenteringLayout
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import LocalResult, compute_result
@@ -36,6 +38,9 @@ from padsum.learning.signed_job import SignedJob
 from padsum.learning.site import LearningSite, get_feedback_path
 from padsum.learning.trainer import FloatArray, Plugin
 from padsum.learning.upload_noise import UploadNoise
+from padsum.masking.id_sets import pack_ids
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.releases import Release
 from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import write_durably
 
@@ -92,7 +97,7 @@ class Contributor:
 
     def get_weight(self, model: GlobalModel) -> float:
         """Return the highest weight that the budget affords for the next upload. No record affects it."""
-        if model.is_release() and not self.site.statistics.can_upload(model.progress.statistic_key):
+        if model.is_release() and not self.site.statistics.can_upload(model.statistic_key, model.repeated_release):
             return 0.0
         return self._budget.get_weight(model.progress)
 
@@ -201,6 +206,11 @@ class Contributor:
         honest_count = honest_count or policy.min_honest_participants
         quantizer = model.build_quantizer(round_encoding, honest_count)
         quantizer.check_step()
+        if model.is_release(round_encoding) and (release := model.repeated_release):
+            symbols = self.site.statistics.begin_repeat(progress.statistic_key, plan_hash, progress.job_id, release)
+            # The log charges every closed round, and may have lost the first one's.
+            self._budget.charge_upload(progress, 1.0)
+            return symbols
         if model.is_release(round_encoding):
             self.site.statistics.begin_upload(progress.statistic_key, plan_hash)
             self._budget.charge_upload(progress, 1.0)
@@ -232,6 +242,25 @@ class Contributor:
             if progress.job.has_plugin and progress.job.privacy.enabled:
                 values, weight = append_signal(progress.job, values * np.float32(weight), signal), 1.0
         return noise.quantize_values(quantizer, values, weight)
+
+    def encode_release(self, contribution: Contribution, model: GlobalModel, plan: RoundPlan) -> NDArray[np.int8]:
+        """Like `encode`, and durably store new integers, so that a later round can repeat their sum."""
+        round_encoding, progress = plan.encoding or b"", model.progress
+        symbols = self.encode(contribution, model, round_encoding, plan.policy.min_honest_participants, plan.plan_hash)
+        if progress.can_restore_statistic and not progress.repeated_release:
+            column_count = cast(CenteringLayout, encoding.build_statistic_layout(progress)).column_count
+            sender_ids = pack_ids(plan.layout.contributor_ids)
+            release = Release(
+                plan.plan_hash, plan.site_count or 0, plan.policy, round_encoding, column_count, sender_ids
+            )
+            self.site.statistics.store_upload(progress.statistic_key, release, symbols)
+        return symbols
+
+    def describe_release(self, model: GlobalModel) -> tuple[Release | None, bytes]:
+        if not model.progress.can_restore_statistic:
+            return None, b""
+        record = self.site.statistics
+        return record.get_release(model.statistic_key), record.get_statistic(model.statistic_key)
 
     def record_round_outcome(self, included: bool) -> None:
         """Report whether the last encoded vector is part of a saved round."""

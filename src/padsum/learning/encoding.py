@@ -83,6 +83,8 @@ def build_task(progress: JobProgress) -> Task:
         return get_training_task(progress.job, task_id)
     if progress.kind != "centering":
         task_id += f".{progress.round_count}"
+    elif progress.repeated_release:
+        task_id += ".repeat"
     return Task(task_id, build_statistic_layout(progress).length, INT8_BOUND)
 
 
@@ -127,6 +129,10 @@ def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
 
 def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer:
     deviation = get_noise_deviation(progress)
+    if progress.repeated_release and encoding.weight_limit == 1:
+        # The noise was drawn under an earlier plan, possibly of a job with another budget.
+        encoding = decode_encoding(progress.repeated_release.encoding)
+        deviation = encoding.noise_deviation
     if encoding.noise_deviation != deviation:
         raise PadsumError(f"the plan's noise_deviation={encoding.noise_deviation} differs from the job's {deviation}")
     if progress.kind != "training":
@@ -256,6 +262,8 @@ class StatisticLayout:
 
 def build_statistic_layout(progress: JobProgress) -> StatisticLayout | CenteringLayout:
     """Return the layout of any round but a training round."""
+    if progress.repeated_release:
+        return CenteringLayout(progress.job.feature_count, progress.repeated_release.column_count)
     if progress.kind == "centering":
         # The moment takes no more key than a training round. An encoder's features change, so they get no moment.
         job = progress.job

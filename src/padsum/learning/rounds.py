@@ -81,7 +81,8 @@ def _apply_centering(
     quantizer: Quantizer,
 ) -> RoundResult:
     values, _ = encoding.build_statistic_layout(base).decode_total(total, quantizer.step)
-    count, cost = summary.participant_count, get_statistic_cost(base.budget)
+    count, deviation = summary.participant_count, quantizer.noise_deviation
+    cost = 1 / (deviation * deviation) if base.repeated_release else get_statistic_cost(base.budget)
     statistic = estimate_statistic(values, quantizer.get_sum_deviation(count) * quantizer.step, base.job.feature_count)
     origin = StatisticOrigin(base.job_id, summary.round_id, count, len(statistic.directions), cost)
     return replace(progress, statistic=origin), adopt_statistic(arrays, statistic, base.is_warm_start)

@@ -9,7 +9,7 @@ from operator import attrgetter
 import msgspec
 
 from padsum.masking.layout import build_scheme
-from padsum.masking.task import IntegerVector
+from padsum.masking.task import MIN_THREADED_VALUE_COUNT, IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.effects import Compute, Effect, ObserveModel, ObserveOffer, Send
@@ -20,7 +20,17 @@ from padsum.protocol.hospital.subscription import JobSubscription
 from padsum.protocol.hospital.updates import PendingUpdate
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Abstention, JobAccepted, JobOffer, Publish, Status, Subscribe, Unsubscribe
+from padsum.protocol.messages import (
+    STATISTIC_PART_BYTES,
+    Abstention,
+    JobAccepted,
+    JobOffer,
+    Publish,
+    StatisticPart,
+    Status,
+    Subscribe,
+    Unsubscribe,
+)
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import truncate_text
@@ -52,6 +62,7 @@ class JobParticipant:
         self._sent_status: Status | None = None
         # Whether the leader counts on the update of `_sent_status`, which no plan has claimed.
         self._has_offered_update = False
+        self._has_sent_statistic = False
 
     @property
     def model(self) -> Model | None:
@@ -125,7 +136,7 @@ class JobParticipant:
             return []
         effects = self.versions.handle_acceptance(acceptance, model)
         self.subscription.handle_acceptance()
-        self.offer, self.acceptance = None, acceptance
+        self.offer, self.acceptance, self._has_sent_statistic = None, acceptance, False
         self._is_running, self._sent_status, self._seen_plan_round_id = acceptance.status == "running", None, 0
         effects += self.end_rounds(acceptance.ended_round_id, max(acceptance.included_round_ids, default=0))
         self.updates.handle_acceptance(model, acceptance.closed_round_count, has_job_ended)
@@ -169,7 +180,7 @@ class JobParticipant:
             raise ProtocolError("no update is ready")
         self.updates.record_claim(self.model, self._round_count, now)
         update, encode = self.updates.take_update(self.model, plan)
-        return update, (yield from calculate(plan.task.length, encode))
+        return update, (yield from calculate(MIN_THREADED_VALUE_COUNT if plan.site_count else plan.task.length, encode))
 
     def start_training(self, has_leader: bool, now: float) -> Compute | None:
         if (model := self.model) is None or not self._is_running or self.abstention:
@@ -184,6 +195,7 @@ class JobParticipant:
     def report_readiness(self, can_draw: bool, now: float) -> list[Effect]:
         model, updates = self.model, self.updates
         is_ready = can_draw and bool(self._get_ready_task_id(now))
+        release, statistic = updates.describe_release(model) if model is not None and is_ready else (None, b"")
         status = Status(
             self.job_id,
             ended_round_id=self._ended_round_id,
@@ -196,6 +208,7 @@ class JobParticipant:
             # An approval changes the weight of a release without any round.
             weight=updates.get_weight(model) if model is not None and model.is_release() else 1.0,
             import_id=self._get_import_id(),
+            release=release or msgspec.UNSET,
         )
         # The leader knows that its plan has claimed the update, so that change needs no message.
         sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
@@ -205,7 +218,18 @@ class JobParticipant:
             return []
         self._sent_status, self._has_offered_update = status, is_ready
         weight = 1.0 if model is None else updates.get_weight(model)
-        return [Send(msgspec.structs.replace(status, weight=weight))]
+        return [*self._send_statistic(statistic), Send(msgspec.structs.replace(status, weight=weight))]
+
+    def _send_statistic(self, content: bytes) -> list[Effect]:
+        if self._has_sent_statistic or not content:
+            return []
+        self._has_sent_statistic = True
+        parts = [
+            content[start : start + STATISTIC_PART_BYTES] for start in range(0, len(content), STATISTIC_PART_BYTES)
+        ]
+        return [
+            Send(StatisticPart(self.job_id, index, index == len(parts) - 1, part)) for index, part in enumerate(parts)
+        ]
 
     def _find_refusal(self, now: float) -> Unsubscribe | None:
         """Return None if the site needs the job's models.

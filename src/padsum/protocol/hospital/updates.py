@@ -12,6 +12,7 @@ from padsum.masking.task import IntegerVector
 from padsum.protocol.hospital.effects import Compute
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
+from padsum.protocol.releases import Release
 
 # A training update waits while an evaluation round passes.
 MAX_PENDING_COUNT = 2
@@ -36,6 +37,12 @@ class Encoder(Protocol):
         self, contribution: Any, model: Any, encoding: bytes, honest_count: int, plan_hash: bytes
     ) -> IntegerVector:
         """Two copies of this process return the same vector for the same arguments."""
+
+    def encode_release(self, contribution: Any, model: Any, plan: RoundPlan) -> IntegerVector:
+        """Like `encode`, for a plan with `site_count`. It writes to disk, so it never runs on the protocol's thread."""
+
+    def describe_release(self, model: Any) -> tuple[Release | None, bytes]:
+        """Return what this site has of the statistic that `model` asks for: its upload's release, and the result."""
 
     def get_weight(self, model: Any) -> float:
         """Return the highest weight that the privacy budget affords for the next update."""
@@ -114,6 +121,9 @@ class Updates:
     def get_weight(self, model: Model) -> float:
         return 1.0 if self.is_job_refused else self._encoder.get_weight(model)
 
+    def describe_release(self, model: Model) -> tuple[Release | None, bytes]:
+        return self._encoder.describe_release(model) if model.is_release() else (None, b"")
+
     def is_ready(self, model: Model, now: float) -> bool:
         update = self._pending.get(model.task.task_id)
         return (
@@ -178,6 +188,8 @@ class Updates:
     def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, Callable[[], IntegerVector]]:
         """Forget the pending update, so that it is masked once at most. Also return a function that quantizes it."""
         update, self._pending_round_id = self._pending.pop(model.task.task_id), plan.round_id
+        if plan.site_count:
+            return update, partial(self._encoder.encode_release, update.contribution, model, plan)
         plan_values = plan.encoding or b"", plan.policy.min_honest_participants, plan.plan_hash
         return update, partial(self._encoder.encode, update.contribution, model, *plan_values)
 

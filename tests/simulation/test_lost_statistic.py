@@ -1,0 +1,123 @@
+"""The feature statistic survives the loss of its closed round, and that of every coordinator's copy."""
+
+import pytest
+
+from padsum.coordinator.requests import SetJobStatus
+from padsum.learning.feature_statistic.record import RECORD_NAME
+from padsum.learning.model import load_model
+from tests.simulation.real_jobs import JobSimulation
+from tests.simulation.sites import Administrator
+from tests.simulation.test_sequences import run_until
+from tests.support.planting import plant_wrappers, return_constant
+
+TIMEOUT_S = 60.0
+
+
+class StatisticSimulation(JobSimulation):
+    """One job at a time, on the whole roster. The operator starts no job while `is_operator_idle`."""
+
+    round_counts = (5,)
+
+    def __init__(self):
+        super().__init__(0)
+        self._job_count, self.is_operator_idle, self.job_ids = 1, True, []
+        self.administrators = [Administrator(self.generator, requires_approval=False) for _ in self.hospitals]
+
+    def _create_job(self):
+        # Each job has another budget, and so other noise in a statistic of its own.
+        self._epsilon = 0.05 - 0.001 * len(self.job_ids)
+        self.job_ids.append((model := super()._create_job()).job_id)
+        return model
+
+    def _run_operator(self):
+        if self.is_operator_idle:
+            self.timeline.schedule(self.timeline.now + 0.3, None, self._run_operator)
+        else:
+            self._changed_at = self.timeline.now
+            super()._run_operator()
+
+    def wait_for_model(self, job_number):
+        """Return the job's model once it is past its centering round."""
+
+        def find_model():
+            leaders = (machine.term.leader for machine in self.coordinators if machine.term)
+            jobs = (leader.jobs.get(job_id) for leader in leaders for job_id in self.job_ids[job_number - 1 :][:1])
+            return next((job.model for job in jobs if job and job.model.round_count), None)
+
+        run_until(self, find_model, TIMEOUT_S)
+        return load_model(find_model().serialize())
+
+    def lose_closed_release(self):
+        """All coordinators are down from the sites' confirmations until the holders have dropped their pads."""
+        disks = [administrator.bundle_disk for administrator in self.administrators]
+        run_until(
+            self,
+            lambda: sum(b'"is_released":true' in disk.files.get(f"bundle/{RECORD_NAME}", b"") for disk in disks) > 6,
+        )
+        for machine in self.coordinators:
+            machine.stop()
+        self.timeline.run_until(self.timeline.now + 2 * self.settings.timeout_s)
+
+    def start_machines(self, machines):
+        for machine in machines:
+            machine.start()
+
+    def list_closed_releases(self):
+        rounds = (item for item in self.checker.rounds.values() if item.participant_ids and "site_count" in item.plan)
+        return [{key: item.updates[key] for key in item.participant_ids} for item in rounds]
+
+
+@pytest.mark.parametrize("restarts_hospitals", [False, True])
+def test_job_repeats_the_integers_of_its_lost_round(restarts_hospitals):
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        for machine in simulation.hospitals * restarts_hospitals:
+            machine.stop()
+        simulation.start_machines(simulation.coordinators + simulation.hospitals)
+        assert simulation.wait_for_model(1).has_statistic
+        first, second = simulation.list_closed_releases()
+        assert first == second
+        simulation.is_operator_idle = False
+
+    StatisticSimulation().run(run_faults)
+
+
+def test_later_job_repeats_the_round_once_a_listed_site_has_returned():
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        simulation.hospitals[0].stop()
+        simulation.start_machines(simulation.coordinators)
+        first_model = simulation.wait_for_model(1)
+        assert not first_model.has_statistic and len(simulation.list_closed_releases()) == 1
+        simulation.hospitals[0].start()
+        simulation.is_operator_idle = False
+        origin = simulation.wait_for_model(2).progress.statistic
+        assert origin.cost == pytest.approx(0.115 * first_model.progress.budget)
+        first, second = simulation.list_closed_releases()
+        assert first == second
+
+    StatisticSimulation().run(run_faults)
+
+
+def test_sites_supply_the_statistic_from_their_models_although_a_listed_one_is_down(monkeypatch):
+    async def attach_nothing(_, archive, model):
+        return model
+
+    def run_faults(simulation):
+        first_model = simulation.wait_for_model(1)
+        simulation.send_request(SetJobStatus("stopped", first_model.job_id))
+        simulation.timeline.run_until(simulation.timeline.now + 2)
+        simulation.hospitals[0].stop()
+        simulation.is_operator_idle = False
+        assert simulation.wait_for_model(2).export_statistic() == first_model.export_statistic()
+        assert len(simulation.list_closed_releases()) == 1
+        simulation.hospitals[0].start()
+
+    wrappers = {
+        "coordinator.job_control.attach_statistic": attach_nothing,
+        "coordinator.statistics.find_statistic_sources": return_constant({}),
+        "protocol.leader.allocation._awaits_statistic": return_constant(False),
+    }
+    plant_wrappers(monkeypatch, wrappers)
+    monkeypatch.setattr("padsum.protocol.hospital.participant.STATISTIC_PART_BYTES", 64)
+    StatisticSimulation().run(run_faults)
