@@ -321,7 +321,8 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
 
     `job_number` is the highest that it has seen, which a forced recovery may have taken from the log. A job that can
     select its patients has `dataset_costs` instead, for the names of the data sets with stable patient IDs.
-    `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended.
+    `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended,
+    and of each offered one that has an account at the hospital and no costs in the log.
     """
 
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf

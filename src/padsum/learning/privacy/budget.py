@@ -108,6 +108,7 @@ class HospitalBudget:
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
         self._lost_job_ids: list[str] = []
+        self._unlogged_job_ids: list[str] = []  # Those with an account, which the log has as queued or not at all.
         self._started_job_ids: set[str] = set()  # Those that have closed a round, or have ended.
         # Two admissions at once could give the same budget of a patient to both jobs.
         self._admission_lock = threading.Lock()
@@ -128,6 +129,7 @@ class HospitalBudget:
         self._record_unknown_cohorts()
         self._started_job_ids.update(key for key, item in logged_jobs.items() if item.budget or item.state != "open")
         self._lost_job_ids = [job_id for job_id, logged in logged_jobs.items() if logged.state == "lost"]
+        self._unlogged_job_ids = [job_id for job_id in old_accounts if job_id not in logged_jobs]
         for job_id, old in old_accounts.items():
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
@@ -244,8 +246,8 @@ class HospitalBudget:
         }
         lost_budgets = {
             job_id: (account.accepted.revision, account.budget)
-            for job_id in self._lost_job_ids
-            if (account := self.ledger.get_account(job_id)).budget
+            for job_id in (*self._lost_job_ids, *self._unlogged_job_ids)
+            if (account := self.ledger.get_account(job_id)).budget or job_id not in self._lost_job_ids
         }
         return BudgetReport(
             max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number, dataset_costs, lost_budgets

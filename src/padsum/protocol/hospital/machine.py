@@ -613,7 +613,12 @@ class Hospital:
         return not self._rounds.is_drawing(job.job_id)
 
     def _report_site(self) -> None:
-        status = SiteStatus(self._host.get_abstention(None), self._host.build_budget_report())
+        report, offered_ids = self._host.build_budget_report(), self.acceptance.job_ids if self.acceptance else ()
+        # The ledger may also have the jobs of another federation.
+        lost_budgets = {
+            key: item for key, item in report.lost_budgets.items() if key in self._job_costs or key in offered_ids
+        }
+        status = SiteStatus(self._host.get_abstention(None), structs.replace(report, lost_budgets=lost_budgets))
         if self.roster.cluster_version >= RESTRICTIONS_CLUSTER_VERSION and (
             content := self._host.encode_restrictions()
         ):
