@@ -17,6 +17,7 @@ class JobModel(TrainingModel):
     job_id: str = "0"
     cohort_ids: frozenset[int] | None = None
     planned_round_count: int = 10**6
+    revision: int = 0
 
     @property
     def task(self):

@@ -53,7 +53,7 @@ class Encoder(learning.Contributor):
 class Host:
     """`abstentions` is by job ID, or None for all jobs. `refusals` is by job ID."""
 
-    import_id, restrictions = "", b""
+    import_id, restrictions, approved_revision = "", b"", None
 
     def __init__(self, script, encoder):
         self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
@@ -76,6 +76,12 @@ class Host:
 
     def synchronize_costs(self, job_costs):
         self.job_costs = dict(job_costs)
+
+    def get_approved_revision(self, job):
+        return self.approved_revision
+
+    def get_stored_digest(self, job_id):
+        return None
 
     def encode_restrictions(self):
         return self.restrictions

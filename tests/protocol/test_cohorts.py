@@ -1,5 +1,7 @@
 """Any hospital holds pads, but only the consenting members of a cohort get its job's sums and models."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -45,6 +47,33 @@ def test_outsiders_hold_pads_and_witness_the_log_but_get_no_sum_or_model():
     assert script.get_recipient_ids(Publish | ModelSnapshot | JobOffer, "a") == COHORT_IDS
     assert script.voided_round_ids[last_round.round_id] == script.hospital_count
     assert all(hospital.build_witness().entry == script.state.version_entry for hospital in script.hospitals)
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_site_gets_no_model_of_another_revision_until_it_has_approved_that(is_connected):
+    script = JobScript()
+    (host := script.hosts[0]).approved_revision = 0
+    script.start_job("a")
+    script.save_rounds(2, "a")
+    script.leader.quiesce_job("a")
+    script.run_until(lambda: script.leader.is_job_idle("a"))
+    script.run_for(1)
+    if not is_connected:
+        script.disconnect_hospital(0)
+    model = dataclasses.replace(script.leader.jobs["a"].model, revision=1)
+    script.delivered.clear()
+    script.commit_change(log.JobChanged("running", model.digest, False, "a"), model)
+    script.leader.unquiesce_job("a")
+    host.get_abstention = lambda job: "awaiting approval" if isinstance(job, JobOffer) and job.job_id == "a" else None
+    script.save_rounds(2, "a")
+    if not is_connected:
+        script.connect_hospital(0)
+    script.run_until(lambda: 0 in script.leader.jobs["a"].subscriptions.refusals)
+    assert 0 not in script.get_recipient_ids(Publish | ModelSnapshot, "a")
+    del host.get_abstention
+    host.approved_revision = 1
+    script.hospitals[0].recheck_jobs()
+    script.run_until(lambda: 0 in script.get_job_bodies(log.RoundSaved, "a")[-1].participant_ids)
 
 
 @pytest.mark.parametrize("abstention", ["refused", "awaiting approval"])

@@ -145,6 +145,13 @@ class Archive:
                     return has_digest and not await self._is_recovered_version(job, entry.index, body.model_digest)
         return False
 
+    async def has_participant(self, job: IndexedJob, hospital_ids: Collection[int]) -> bool:
+        """Return whether a saved round of `job` lists one of `hospital_ids`."""
+        async for entry in iterate_indexes(self._log, job.entries.list_version_indexes(1, job.info.version_index)):
+            if isinstance(body := entry.body, RoundSaved) and any(key in body.participant_ids for key in hospital_ids):
+                return True
+        return False
+
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from padsum.coordinator import lost_starts, requests
 from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
+from padsum.coordinator.last_models import serve_last_models
 from padsum.coordinator.models import copy_logged_costs, summarize_job
 from padsum.coordinator.requests import JobEndedError, JobStateError
 from padsum.coordinator.statistics import (
@@ -62,9 +63,10 @@ class JobControl:
         self._pending_statuses: dict[str, JobStatus] = {}
 
     async def run(self) -> None:
-        """Start or end queued jobs, pause failing ones and share feature statistics, until cancelled."""
+        """Start or end queued jobs, pause failing ones, and share statistics and last models, until cancelled."""
         changes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(serve_last_models(self.term, self._archive))
             while True:
                 changes = {job_id: task for job_id, task in changes.items() if not task.done()}
                 for job_id in sorted(self.term.failing_job_ids - changes.keys()):

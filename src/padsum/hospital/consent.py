@@ -85,6 +85,10 @@ class ConsentMonitor:
         self._file_versions = self._read_file_versions()
         self._load_files()
 
+    @property
+    def requires_approval(self) -> bool:
+        return self.settings.require_approval or self._consent.has_unaccepted_limits
+
     def reload_changed_files(self) -> None:
         if (file_versions := self._read_file_versions()) == self._file_versions and not self.problem:
             return
@@ -122,11 +126,15 @@ class ConsentMonitor:
     def get_abstention(self, job_id: str | None = None, approval_code: str = "") -> Abstention | None:
         return find_abstention(self._consent, self.settings.require_approval, job_id, approval_code)
 
+    def excludes_job(self, job_id: str) -> bool:
+        """Return whether the site takes no model of the job, whatever its revision."""
+        return self.get_abstention(job_id) in ("refused", "left")
+
     def approves_statistic(self, key: str) -> bool:
         """The whole roster and every later job get a feature statistic, so no approval of a job covers it."""
         if (decision := self._consent.find_decision(key)) is not None:
             return decision.is_approved
-        return not (self.settings.require_approval or self._consent.has_unaccepted_limits)
+        return not self.requires_approval
 
     def _load_files(self) -> None:
         consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)

@@ -44,6 +44,12 @@ def read_settings(job: GlobalModel | JobOffer) -> JobSpec | None:
     return decoded[1].job if (decoded := _decode_description(job.job_id, job.description)) else None
 
 
+def read_revision(job: GlobalModel | JobOffer) -> int | None:
+    if not isinstance(job, JobOffer):
+        return job.revision
+    return decoded[1].revision if (decoded := _decode_description(job.job_id, job.description)) else None
+
+
 def read_signed_job(job: GlobalModel | JobOffer) -> SignedJob | None:
     if not isinstance(job, JobOffer):
         return job.progress.signed_job

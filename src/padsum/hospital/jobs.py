@@ -16,7 +16,7 @@ from padsum.heap import prepare_heap
 from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
-from padsum.hospital.job_descriptions import read_settings, read_signed_job
+from padsum.hospital.job_descriptions import read_revision, read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
 from padsum.hospital.model_store import read_statistic
 from padsum.hospital.restrictions import decode_restrictions, encode_restrictions
@@ -114,9 +114,19 @@ class HospitalJobs:
             return str(error)
         return ""
 
+    def get_approved_revision(self, job: Model | JobOffer) -> int | None:
+        """A leader reads it from cluster version 2 on."""
+        trust = self._learning.trust
+        if self._site is None or not self._site.consent.requires_approval or not trust or trust[1].cluster_version < 2:
+            return None
+        return read_revision(cast(GlobalModel | JobOffer, job))
+
     def get_import_id(self, job: Model | JobOffer) -> str:
         settings = None if self._site is None else read_settings(cast(GlobalModel | JobOffer, job))
         return "" if settings is None else self._learning.get_import_id(job.job_id, settings)
+
+    def get_stored_digest(self, job_id: str) -> bytes | None:
+        return None if self._site is None else self._site.get_stored_digest(job_id)
 
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         self._job_costs = job_costs

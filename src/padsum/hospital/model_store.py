@@ -62,6 +62,16 @@ def read_model(model_path: Path) -> bytes:
     return content
 
 
+def read_digests(data_directory: Path) -> dict[str, bytes]:
+    """Return the digest that each readable model file states, by job ID."""
+    digests = {}
+    with contextlib.suppress(OSError):
+        for job_id, path in list_model_paths(data_directory).items():
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                digests[job_id] = file.read(hashlib.sha256().digest_size)
+    return digests
+
+
 def read_progress(model_path: Path) -> JobProgress | None:
     """Return None if the file is missing or damaged."""
     with contextlib.suppress(FileNotFoundError, PadsumError):

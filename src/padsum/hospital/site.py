@@ -16,7 +16,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
 from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.job_descriptions import describe_model, describe_offer, inherit_signature, read_approval_code
-from padsum.hospital.model_store import ModelStore
+from padsum.hospital.model_store import ModelStore, read_digests
 from padsum.hospital.monitoring import serve_monitoring
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
@@ -54,6 +54,7 @@ class Site:
         self._models = ModelStore(config.data_directory)
         # Of the model files, by job ID.
         self._stored_round_counts = {job.job_id: job.round_count for job in stored.jobs}
+        self._stored_digests = read_digests(config.data_directory)
         self._stored_at = -math.inf
         self._trust: Trust
         self._verifiers: dict[str, JobVerifier] = {}
@@ -93,6 +94,13 @@ class Site:
             except JobRefusedError as error:
                 return str(error)
         return ""
+
+    def get_stored_digest(self, job_id: str) -> bytes | None:
+        """Return that of the job's latest model, no bytes if the site has none, or None if it takes none."""
+        if self.consent.excludes_job(job_id):
+            return None
+        unstored = self._unstored_models.get(job_id)
+        return self._stored_digests.get(job_id, b"") if unstored is None else unstored.digest
 
     def may_admit(self, job: SiteJob) -> bool:
         """Return whether `job` is signed, active and has the site's consent, which a pause does not end."""
@@ -225,6 +233,7 @@ class Site:
                     self._unstored_models.setdefault(job_id, model)
                     return f"cannot store the model: {error.strerror}"
                 self._stored_round_counts[job_id] = model.progress.round_count
+                self._stored_digests[job_id] = model.digest
             return ""
 
     def _write_status(self, status: DaemonStatus, model_problems: Collection[str]) -> None:

@@ -95,6 +95,10 @@ class GlobalModel:
     def job_id(self) -> str:
         return self.progress.job_id
 
+    @property
+    def revision(self) -> int:
+        return self.progress.revision
+
     @cached_property
     def cohort_ids(self) -> frozenset[int] | None:
         return self.job.cohort_ids

@@ -141,6 +141,7 @@ class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
     With `ready_task_id`, the hospital has an unclaimed update, so the leader need not wait a round trip for its Status.
     `import_id` names its data set (see `costs`). `planned_key_bytes` is the key of its latest plans by round ID,
     since a round can be lost before its first entry. `blob_offsets` says how much it has of an interrupted catch-up.
+    With `revision`, the subscription ends with a JobOffer as soon as the job has another one.
     """
 
     job_id: JobId
@@ -152,6 +153,7 @@ class Subscribe(BaseMessage, frozen=True, omit_defaults=True):
         default_factory=dict
     )
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
+    revision: int | None = None  # It needs cluster version 2.
 
 
 class Unsubscribe(BaseMessage, frozen=True):

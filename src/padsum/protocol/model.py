@@ -37,6 +37,10 @@ class Model(Protocol):
     def job_id(self) -> str: ...
 
     @property
+    def revision(self) -> int:
+        """That of the job's signed settings."""
+
+    @property
     def cohort_ids(self) -> frozenset[int] | None:
         """The signed set of hospitals that may contribute and get the model, or None for the whole roster."""
 

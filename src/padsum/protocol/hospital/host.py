@@ -23,8 +23,14 @@ class JobHost(Protocol):
         Only the signed statement counts, so a model and its offer have the same result.
         """
 
+    def get_approved_revision(self, job: Model | JobOffer) -> int | None:
+        """Return that of `job` if the site takes the models of no other one without a new approval, or else None."""
+
     def get_import_id(self, job: Model | JobOffer) -> str:
         """Return the random revision of the data set that `job` reads here, or an empty string."""
+
+    def get_stored_digest(self, job_id: str) -> bytes | None:
+        """Return that of the site's model of an ended job, no bytes if it has none, or None if it takes none."""
 
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         """Take the record of all of the log's jobs, which includes the uploads of this hospital's other processes."""

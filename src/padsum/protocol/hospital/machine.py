@@ -46,6 +46,7 @@ from padsum.protocol.hospital.effects import (
 )
 from padsum.protocol.hospital.host import JobHost
 from padsum.protocol.hospital.inputs import JobInputs, Steps, calculate
+from padsum.protocol.hospital.last_models import ARCHIVE_CLUSTER_VERSION, LastModelRequests
 from padsum.protocol.hospital.participant import JobParticipant
 from padsum.protocol.hospital.replay_window import ReplayWindow
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
@@ -141,6 +142,7 @@ class Hospital:
         self._rounds = RoundTable()
         self._inputs = JobInputs()
         self._stock = StockReporter()
+        self._last_models = LastModelRequests(host.get_stored_digest)
         self._job_deadlines = DeadlineQueue[str]()
         self._subscription_numbers = itertools.count(1)
         self._job_costs: dict[str, SiteCosts] = {}
@@ -235,6 +237,9 @@ class Hospital:
             self._wake_jobs(self.jobs)
         if self.acceptance is not None and self.session.is_accepted:
             self._report_stock(self.acceptance, now)
+            has_archive = self.roster.cluster_version >= ARCHIVE_CLUSTER_VERSION
+            if has_archive and (request := self._last_models.build_next_request(self.jobs, now)):
+                self._add_effects(request.job_id, [Send(request)])
         effects, self._effects = self._effects, []
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
 
@@ -401,8 +406,10 @@ class Hospital:
                 has_ended = self._job_costs.get(job_id, SiteCosts()).state != "open"
                 effects = yield from job.handle_acceptance(message, has_ended)
                 self._effects += effects
-            case JobRemoved() if job:
-                self._remove_job(job_id)
+            case JobRemoved():
+                self._last_models.handle_removal(job_id, self._job_costs.get(job_id, SiteCosts()))
+                if job:
+                    self._remove_job(job_id)
 
     def _adopt_roster(self, offered: SignedRoster) -> bool:
         if is_newer := check_successor(self._signed_roster, offered, self._identity.authority_public_key):
@@ -425,6 +432,7 @@ class Hospital:
         self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
         self._job_costs = ({} if acceptance.has_all_costs else self._job_costs) | acceptance.job_costs
         self._host.synchronize_costs(self._job_costs)
+        self._last_models.start_session(self._job_costs, acceptance.job_ids)
         for job_id in sorted(self.jobs.keys() - acceptance.job_ids):
             self._remove_job(job_id)
         for entry in filter(None, (acceptance.witness_entry, acceptance.head_entry)):

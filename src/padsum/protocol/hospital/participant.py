@@ -63,6 +63,8 @@ class JobParticipant:
         # Whether the leader counts on the update of `_sent_status`, which no plan has claimed.
         self._has_offered_update = False
         self._has_sent_statistic = False
+        # That of the last Subscribe.
+        self._subscribed_revision: int | None = None
 
     @property
     def model(self) -> Model | None:
@@ -95,6 +97,8 @@ class JobParticipant:
             for plan in self._recent_plans
             if plan.round_id > self.versions.version.round_id
         }
+        job = self.offer or self.model
+        self._subscribed_revision = None if job is None else self._host.get_approved_revision(job)
         return Subscribe(
             self.job_id,
             self.subscription.start(),
@@ -102,6 +106,7 @@ class JobParticipant:
             ready_task_id=self._get_ready_task_id(now) if can_draw else "",
             import_id=self._get_import_id(),
             planned_key_bytes=planned_key_bytes,
+            revision=self._subscribed_revision,
         )
 
     def update_subscription(self, can_draw: bool, now: float) -> list[Effect]:
@@ -122,6 +127,9 @@ class JobParticipant:
         return [Send(refusal)]
 
     def handle_offer(self, offer: JobOffer) -> list[Effect]:
+        if self._subscribed_revision is not None and self.subscription.number is not None:
+            # The leader may have ended it, since the job has another revision.
+            self.subscription.end()
         if self.subscription.is_accepted:
             raise ProtocolError(f"job_id={self.job_id} was offered to one of its subscribers")
         self.offer, self._is_running = offer, False

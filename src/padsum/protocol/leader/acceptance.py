@@ -114,6 +114,9 @@ class Acceptor:
             return []
         request = session.requests.pop(job_id)
         if job_id not in self._jobs:
+            if (costs := state.privacy_costs.jobs.get(job_id)) and costs.select_site_costs(session.site_ids).listed_ids:
+                self._sessions.archive_requests[session.hospital_id, job_id] = session, request
+                return []
             return [Send([session.hospital_id], JobRemoved(job_id), job_id)]
         return set_job_id(self._jobs[job_id].handle_request(session, request, state), job_id)
 

@@ -55,6 +55,8 @@ class JobPublisher:
             self._subscriptions.by_hospital,
             self._sessions.select_accepted_ids(former_member_ids),
         )
+        for hospital_id in [key for key, item in subscribers.items() if _is_other_revision(item.revision, history)]:
+            del subscribers[hospital_id]
         effects = self.renew_offer(job, history)
         if removed_ids:
             effects.append(Send(removed_ids, JobRemoved(self._job_id)))
@@ -73,6 +75,8 @@ class JobPublisher:
             return [Send([hospital_id], JobRemoved(self._job_id))]
         if job.status == "queued":
             return [Send([hospital_id], JobRemoved(self._job_id)), *self.offer_job([hospital_id])]
+        if _is_other_revision(request.revision, history):
+            return self.offer_job([hospital_id])
         subscription = subscriptions.add_subscription(hospital_id, request)
         return self._build_catch_up(hospital_id, subscription, job, history, request.ready_task_id)
 
@@ -121,6 +125,10 @@ class JobPublisher:
         if ready_task_id and is_nearly_current:
             subscription.status = Status(self._job_id, job.ended_round_id, ready_task_id, is_ready=True)
         return [Send([hospital_id], message) for message in (snapshot, *steps, acceptance) if message is not None]
+
+
+def _is_other_revision(approved_revision: int | None, history: ModelHistory) -> bool:
+    return approved_revision is not None and approved_revision != history.model.revision
 
 
 def _get_import_ids(job: JobState, hospital_id: int, import_id: str) -> tuple[str, ...]:

@@ -60,6 +60,8 @@ class Session:
     has_duplicate_until: float = -math.inf
     # By job ID, those without an answer.
     requests: dict[str, Subscribe] = field(default_factory=dict)
+    # The jobs that have left the log's state, and that the daemon has offered from its archive.
+    archived_job_ids: set[str] = field(default_factory=set)
 
     @property
     def site_ids(self) -> set[int]:
@@ -77,6 +79,8 @@ class Sessions:
         # What each hospital last reported for all jobs, also after its session has ended.
         self.abstentions: dict[int, Abstention | None] = {}
         self.restrictions: dict[int, SignedRestrictions | None] = {}
+        # By hospital ID and job ID, the requests for last models that only the daemon's archive has.
+        self.archive_requests: dict[tuple[int, str], tuple[Session, Subscribe]] = {}
         # Of the connected hospitals. The policies are those that are stricter than the federation's.
         self.budgets: dict[int, BudgetReport] = {}
         self.stricter_policies: dict[int, Policy] = {}

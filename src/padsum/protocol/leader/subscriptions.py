@@ -27,6 +27,7 @@ class Subscription:
     number: int
     model_digest: bytes
     import_id: str
+    revision: int | None = None
     status: Status | None = None
     # The last plan that asked for an update, and that request until the upload arrives.
     contributor_round_id: int = 0
@@ -66,7 +67,7 @@ class Subscriptions:
         if self.abstentions.get(hospital_id) != "paused":
             self.abstentions[hospital_id] = None
         self.by_hospital[hospital_id] = Subscription(
-            request.subscription_number, request.model_digest, request.import_id
+            request.subscription_number, request.model_digest, request.import_id, request.revision
         )
         return self.by_hospital[hospital_id]
 

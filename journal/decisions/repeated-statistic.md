@@ -1,0 +1,37 @@
+# A lost feature statistic comes from the sites' models, or from the same sum
+
+## Problem
+
+The statistic is [released once](feature-statistic.md), because two sums whose lists differ by one site reveal its case mix. So [an outage or a restore](../bugs/lost-feature-statistic.md) lost it for good,
+and whitening is worth 0.07 of AUC at 14 labels.
+
+## Options
+
+The rejected ones were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| Holders keep the pads of a closed release | Pads would outlive their lifetime, and be on disk after a restart. It does not help after a restore. |
+| The same list with new noise | Each repeat averages the noise down, and liars can ask for any number. |
+| The same noise for any list | The difference of two lists is one site's values, with only its share of the noise. |
+| The same noise and list, under the later job's quorum | A smaller cohort has a smaller quorum, which the sites that missed the first `Close` could fill for another list. |
+| **The same integers and list, under the first plan's quorum** | Chosen. It is a late confirmation of that plan ([proof](../../docs/privacy-proofs.md#repeating-the-feature-statistic)). It needs every listed site. |
+| **The result, from the sites' stored models** | Chosen first, where it exists. It needs only T + 1 sites, no key and no budget, and also covers a statistic of release 0.5.0. |
+
+The earlier decision rejected "the same noise and the same list" because one dropout blocks the list for good. That holds for it as the only rule. Here a round that is lost before its `Close` is still repeated with a new list,
+so the fixed list applies only where nothing was possible before.
+
+## Details
+
+- **A site stores its integers before it uploads,** not when it confirms. A listed site may crash before the `Close`, and the repeat needs it too.
+- **The repeat is part of the model,** by a change of the job that the leader commits. A later job may have another epsilon and another size, so its own encoding and length do not fit the stored integers.
+  A field in the plan would have needed a second task per model. The plan's model digest now binds all contributors to one release.
+- **The leader learns of releases only from the sites,** since a restored log has none. It takes one only if all of its listed sites report an upload for it, so one liar cannot name a release that never was.
+- **A new release goes before a repeat** while three quarters of the sites have confirmed none. It needs no particular site.
+- **A repeat is charged like a new statistic.** The log may have lost the first round's cost, and "every closed round is charged" stays true. A job that reuses a statistic leaves as much unspent, so no accuracy is lost.
+
+## Wrong guesses
+
+The statistic was first to be a field of `Status`. An aggregator takes 256 KiB per message outside a round, and the statistic of 16,384 features has 8.5 MB, so it goes in parts.
+
+A job that waits for another one's release was not polled when the sites confirmed that. With their old weight it could have planned a new release, whose uploads replace the stored integers of the sites that had missed the `Close`. A confirmation now wakes all jobs.
