@@ -109,6 +109,17 @@ async def test_recovery_ends_all_started_jobs_and_no_lost_model_delays_a_queued_
     assert log.state.jobs[lost_id].version.digest == lost_digests[2] and queued_id not in costs
 
 
+async def test_stopped_job_that_loses_its_model_after_a_recovery_delays_no_leader(log):
+    job_id, (digest,) = await run_job(log, 0, 1)
+    await log.commit(JobChanged("stopped", digest, False, job_id), [log.models[digest].serialize()])
+    await log.force_recovery()
+    log.blobs.delete_blobs([digest])
+
+    await log.end_jobs(ModelLoss())
+
+    assert get_result(log, job_id) == ("stopped", digest)
+
+
 async def test_discarded_queued_job_may_have_run(log):
     job_id = await log.start_job("a", "queued")
     log.blobs.delete_blobs([digest := log.state.jobs[job_id].version.digest])

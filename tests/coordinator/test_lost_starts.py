@@ -7,7 +7,9 @@ import pytest
 
 from padsum.coordinator import job_control, requests
 from padsum.coordinator.lost_starts import build_lost_costs
+from padsum.coordinator.monitoring.findings import LeaderFindings
 from padsum.coordinator.monitoring.jobs import add_progress
+from padsum.coordinator.monitoring.verdict import judge_federation
 from padsum.operations.recovery import RecoveryPlan, describe_loss
 from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered
 from padsum.protocol.messages import BudgetReport
@@ -98,3 +100,13 @@ def test_recovery_lists_a_queued_job_as_ended_if_a_hospital_has_shown_it_to_any_
         text = "\n".join(describe_loss(plan := RecoveryPlan(kept, [kept, other])))
     assert plan.ended_jobs == jobs[:1]
     assert "Job 2 ('q') ends: it has started since" in text and "Job 3 ('q') stays queued" in text
+
+
+def test_wait_of_the_queue_and_a_lost_model_are_warnings():
+    findings = LeaderFindings(missing_models=["in job 2, no model; stop it"], queue_wait="job 3 waits; start them")
+    verdict, _ = judge_federation(create_status(), findings)
+    assert verdict.level == "degraded"
+    assert {item.cause: item.summary for item in verdict.problems} == {
+        "model_missing": "in job 2, no model",
+        "queue_unverified": "job 3 waits",
+    }

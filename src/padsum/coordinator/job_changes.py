@@ -35,16 +35,19 @@ async def end_interrupted_jobs(
 
     Every leader calls this, so a crash cannot skip it. If the recovered log lacks a blob of a last model, that job
     ends with the last model that remains, or with none if the operator has discarded it. If that is more than the
-    operator has agreed to lose, raise BlobUnavailableError, unless a queued job would then wait.
+    operator has agreed to lose, raise BlobUnavailableError, unless the job is already stopped or a queued job would
+    then wait.
     """
 
     async def end_job(job_id: str) -> BlobUnavailableError | None:
         try:
             await _end_job(leadership, state, job_id, models, archive)
         except BlobUnavailableError as error:
-            if all(job.status != "queued" for job in state.jobs.values()):
+            if (job := state.jobs[job_id]).status == "stopped" and job_id in state.privacy_costs.jobs:
+                return None
+            if all(other.status != "queued" for other in state.jobs.values()):
                 return error
-            if (job := state.jobs[job_id]).status not in ("queued", "stopped"):
+            if job.status not in ("queued", "stopped"):
                 await leadership.commit(JobScheduled(job_id, "stopped", job.schedule))
         return None
 
