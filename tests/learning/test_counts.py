@@ -1,10 +1,13 @@
 """A job that counts cases."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
 from benchmarks.evaluation_coverage import run_job
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
+from padsum.datasets.policy import Selection, UnlistedSources
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning import encoding
 from padsum.learning.admission import JobRefusedError
@@ -13,6 +16,7 @@ from padsum.learning.job import PrivacySettings, describe_unused_settings
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.accounting import calibrate_budget
+from padsum.learning.privacy.hospital_bound import choose_count_encoding
 from padsum.learning.report.counts import compute_counts, describe_counts
 from padsum.learning.report.page import build_job_report, render_page
 from padsum.learning.report.participation import Participation
@@ -210,6 +214,23 @@ def test_hospital_needs_the_labels_but_no_backbone_or_trainer():
         contributor.check_job(create_count(labels=["label0", "mass"]))
     with pytest.raises(JobRefusedError, match='hospital_level="off" is weaker'):
         contributor.check_job(create_count(privacy=OFF))
+
+
+@pytest.mark.parametrize(("unlisted_sources", "negative_count"), [(UnlistedSources(others="labels"), 2), (None, 0)])
+def test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_text(unlisted_sources, negative_count):
+    dataset = dataclasses.replace(
+        build_site([[0], [1], [-1]]),
+        label_names=("kaposi_sarcoma",),
+        selection=Selection(unlisted_sources=unlisted_sources),
+        importer_version="0.5.0",
+    )
+    model = create_count(labels=["hernia"], privacy=OFF)
+    contributor = build_contributor(dataset=dataset, privacy=model.job.privacy)
+    expected_values = choose_count_encoding(model.progress).build_values(np.array([3.0, 0, negative_count]))
+    assert contributor.compute(model).values.tolist() == expected_values.tolist()
+    with pytest.raises(JobRefusedError, match=r"job\.labels") as error:
+        build_contributor(dataset=dataset).check_job(create_model(build_job(backbone="other", feature_count=1)))
+    assert "kaposi" not in str(error.value)
 
 
 def test_larger_epsilon_gets_a_warning():

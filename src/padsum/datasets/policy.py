@@ -59,6 +59,11 @@ class Selection(msgspec.Struct, frozen=True):
     unlisted_sources: UnlistedSources | None = None  # Releases up to 0.5.0 recorded none.
 
 
+def may_name_records(selection: Selection) -> bool:
+    """Return whether a data set's labels may be the findings that occur in its records, which no text may list."""
+    return selection.unlisted_sources is None or selection.unlisted_sources.others == "labels"
+
+
 def expand_views(views: Iterable[str]) -> set[str]:
     return {name for view in views for name in (("pa", "ap") if view == "frontal" else (view,))}
 

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from padsum.errors import PadsumError
+from padsum.learning.trainer import TrainerError
 
 Result = TypeVar("Result")
 
@@ -24,6 +25,11 @@ async def call_in_thread(
     def compute_result() -> Result | PadsumError:
         try:
             return compute()
+        except TrainerError as error:
+            if error.summary == str(error):
+                return error
+            logger.error("%s failed for job_id=%s: %s", activity, job_id, error)
+            return PadsumError(f"{error.summary}; see this hospital's log")
         except PadsumError as error:
             return error
         except OSError as error:

@@ -14,7 +14,12 @@ from padsum.datasets.earlier_imports import (
     has_unconfirmed_negatives,
     has_unreported_negatives,
 )
-from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict, describe_unlisted_source
+from padsum.datasets.policy import (
+    describe_policy_difference,
+    describe_selection_conflict,
+    describe_unlisted_source,
+    may_name_records,
+)
 from padsum.errors import PadsumError
 from padsum.learning.job import DEFAULT_DATASET_NAME, JobSpec, PrivacySettings, describe_dataset
 from padsum.learning.model import REPLAY_ONLY_MESSAGE, GlobalModel, compute_parameter_digest
@@ -138,7 +143,9 @@ def check_negatives(progress: JobProgress, dataset: Dataset | None) -> None:
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
     """Return the values that fields of `job` must have for `dataset`. Raise if it lacks what `job` reads."""
     if job.kind == "count":
-        if missing_labels := [label for label in job.labels if label not in dataset.label_names]:
+        missing_labels = [label for label in job.labels if label not in dataset.label_names]
+        # A refusal would be an exact answer to the count.
+        if missing_labels and not may_name_records(dataset.selection):
             raise JobRefusedError(f"job.labels has {missing_labels}, but this hospital has {list(dataset.label_names)}")
         return {}
     if job.image_size is None:
@@ -154,7 +161,10 @@ def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
 def check_compatibility(
     job: JobSpec, privacy: PrivacySettings, trainers: Collection[str], dataset: Dataset | None, trainer: object | None
 ) -> None:
-    """`privacy` and `trainers` are what the site permits. A `trainer` object replaces the job's plug-in."""
+    """`privacy` and `trainers` are what the site permits. A `trainer` object replaces the job's plug-in.
+
+    The leader gets the error's text, so it quotes only the job, the site's settings and an import's options.
+    """
     if name := job.privacy.find_weaker_key(privacy):
         job_value, own_value = (msgspec.json.encode(getattr(item, name)).decode() for item in (job.privacy, privacy))
         raise JobRefusedError(
@@ -179,17 +189,19 @@ def check_compatibility(
         own_values |= get_data_fields(job, dataset)
     for name, value in own_values.items():
         if getattr(job, name) != value:
-            raise JobRefusedError(f"job.{name}={getattr(job, name)!r} differs from this hospital's {value!r}")
+            is_secret = name == "labels" and dataset is not None and may_name_records(dataset.selection)
+            own_text = "labels; import its data set with each of the job's as --label" if is_secret else repr(value)
+            raise JobRefusedError(f"job.{name}={getattr(job, name)!r} differs from this hospital's {own_text}")
     if dataset is None or not job.has_data:
         return
     if job.label_policy and (difference := describe_policy_difference(dataset.label_policy, job.label_policy)):
         raise JobRefusedError(difference)
     if conflict := describe_selection_conflict(dataset.selection, job.selection, job.labels):
         raise JobRefusedError(conflict)
-    if missing_names := [name for name in job.subgroups if name not in dataset.attribute_names]:
+    if not set(job.subgroups) <= set(dataset.attribute_names):
         raise JobRefusedError(
-            f"job.subgroups needs the {' and '.join(missing_names)} of the images, which "
-            f"{describe_dataset(job.dataset)} lacks; import it again, from a table or DICOM files that have it"
+            f"job.subgroups needs the {' and '.join(job.subgroups)} of the images, not all of which "
+            f"{describe_dataset(job.dataset)} has; import it again, from a table or DICOM files that have them"
         )
     if job.privacy.enabled:
         try:

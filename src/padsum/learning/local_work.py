@@ -3,13 +3,13 @@
 import logging
 import math
 import secrets
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset
+from padsum.datasets.dataset import MISSING_LABEL, Dataset
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
@@ -45,7 +45,6 @@ from padsum.learning.trainer import (
     FloatArray,
     GradientTrainer,
     Plugin,
-    PluginSetupError,
     PredictionUnsupportedError,
     Trainer,
     TrainerError,
@@ -96,8 +95,9 @@ def compute_result(
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
         if model.progress.kind == "count" and dataset is not None:
-            label_indices = list(map(dataset.label_names.index, model.job.labels))
-            totals = count_patients(_select_read_splits(model, dataset), label_indices)
+            splits = [_add_absent_label(examples, dataset) for examples in _select_read_splits(model, dataset)]
+            names = dataset.label_names
+            totals = count_patients(splits, [names.index(name) if name in names else -1 for name in model.job.labels])
             return LocalResult(choose_count_encoding(model.progress).build_values(totals))
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
@@ -110,7 +110,7 @@ def compute_result(
     except PredictionUnsupportedError:
         return LocalResult(_create_zeros(model))
     except Exception as error:
-        if not model.job.privacy.enabled or isinstance(error, PluginSetupError):
+        if not model.job.privacy.enabled:
             raise
         logger.error(
             "the %s computation failed, so this hospital sends only noise: %s",
@@ -122,6 +122,13 @@ def compute_result(
             signal = _build_module_result(model, _create_zeros(model), examples, math.inf).failure_signal
             return LocalResult(_create_zeros(model), signal, error)
         return LocalResult(_create_zeros(model), failures.OPAQUE_SIGNAL, error)
+
+
+def _add_absent_label(examples: Examples, dataset: Dataset) -> Examples:
+    """Append the label of a finding that occurs in no record. An import up to 0.5.0 may have had no column for it."""
+    is_read = (examples.labels != MISSING_LABEL).any(axis=1) & (dataset.selection.unlisted_sources is not None)
+    column = np.where(is_read, 0, MISSING_LABEL).astype(np.int8)
+    return replace(examples, labels=np.column_stack([examples.labels, column]))
 
 
 def _build_module_result(

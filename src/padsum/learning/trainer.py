@@ -42,11 +42,18 @@ OptionValue: TypeAlias = bool | int | float | str
 
 
 class TrainerError(PadsumError):
-    """A trainer failed to load, raised, exceeded its timeout or returned an invalid result."""
+    """A trainer failed to load, raised, exceeded its timeout or returned an invalid result.
+
+    The message may quote records. `summary` names only the kind of failure, and may leave the hospital.
+    """
+
+    def __init__(self, *arguments: object, summary: str = "the trainer failed") -> None:
+        super().__init__(*arguments)
+        self.summary = summary
 
 
 class PluginSetupError(TrainerError):
-    """A plug-in or a module that it imports is not installed. No record can cause that, so a hospital reports it."""
+    """A plug-in, or something that it needs, is not installed or not configured."""
 
 
 class PredictionUnsupportedError(TrainerError):

@@ -110,7 +110,7 @@ def test_training_job_reports_its_groups_inside_its_budget():
 def test_hospital_whose_import_lacks_an_attribute_refuses_the_job():
     contributor = build_contributor(dataset=add_attributes(build_dataset(50)))
     contributor.check_job(create_model(build_job(subgroups=("age",))))
-    with pytest.raises(JobRefusedError, match="needs the view of the images"):
+    with pytest.raises(JobRefusedError, match="needs the age and view of the images, not all of which"):
         contributor.check_job(create_model(build_job(subgroups=("age", "view"))))
 
 

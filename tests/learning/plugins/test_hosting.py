@@ -1,5 +1,6 @@
 """What leaves a private hospital does not show whether its plug-in has failed or hung."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -8,12 +9,22 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
+from padsum.hospital.threads import call_in_thread
 from padsum.learning.model import create_model
+from padsum.learning.plugins.installation import check_installation
 from padsum.learning.plugins.preparation import set_default_duration
-from padsum.learning.trainer import PluginSetupError
 from tests.learning.plugins.test_isolation import IMPORT_PATH, wait_for_trainer_exit
 from tests.support.learning import FEATURE_COUNT, NO_PRIVACY, build_contributor, build_job
 from tests.support.waiting import wait_until
+
+
+def compute_problem(contributor, model):
+    """Return the text that the leader gets."""
+    result = asyncio.run(
+        call_in_thread(lambda call: call(), lambda: contributor.compute(model), "training", model.job_id)
+    )
+    assert isinstance(result, PadsumError)
+    return str(result)
 
 
 def create_faulty_model(directory, fault, **fields):
@@ -46,7 +57,16 @@ def test_late_call_is_killed_and_a_job_update_gives_more_time(tmp_path):
         assert contributor.compute(model.update_job(replace(model.job, training_s=600.0))).values.any()
 
 
-@pytest.mark.parametrize("statement", ["raise ValueError('one record')", "import time; time.sleep(600)"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "raise ValueError('one record')",
+        "import time; time.sleep(600)",
+        "if 'one record':\n    import absent_decoder",
+        "def create(context):\n    import absent_decoder",
+        "from padsum.learning.trainer import PluginSetupError\nraise PluginSetupError('one record')",
+    ],
+)
 def test_import_that_fails_or_hangs_on_a_record_gives_noise(tmp_path, statement):
     (tmp_path / "reading.py").write_text(statement)
     model = create_model(build_job(trainer=f"{tmp_path}/reading.py:create", training_s=3.0), np.ones(1, np.float32))
@@ -54,11 +74,44 @@ def test_import_that_fails_or_hangs_on_a_record_gives_noise(tmp_path, statement)
         assert contributor.compute(model).failure_signal > 0
 
 
-@pytest.mark.parametrize("trainer", ["missing_module:factory", "missing.py:factory", "os:missing"])
-def test_plugin_that_is_not_installed_is_reported(trainer):
+@pytest.mark.parametrize(
+    "trainer", ["missing_module:factory", "missing.py:factory", "plugin.py:factory", "plugin:factory"]
+)
+def test_plugin_that_is_not_installed_is_reported(tmp_path, monkeypatch, trainer):
+    (tmp_path / "plugin.py").write_text('"""A docstring."""\nimport numpy\nfrom missing_module.images import load')
+    monkeypatch.chdir(tmp_path)
     model = create_model(build_job(trainer=trainer, training_s=600.0), np.ones(1, np.float32))
-    with closing(build_contributor(trainer=trainer)) as contributor, pytest.raises(PluginSetupError, match="missing"):
-        contributor.compute(model)
+    with closing(build_contributor(trainer=trainer)) as contributor:
+        assert "missing" in compute_problem(contributor, model)
+
+
+@pytest.mark.parametrize("source", ["import extend_path", "import sys; sys.path.append(__file__[:-9] + 'library')"])
+def test_plugin_may_extend_the_search_path_before_an_import(tmp_path, source):
+    (tmp_path / "extend_path.py").write_text("import sys; sys.path.append(__file__[:-14] + 'library')")
+    (tmp_path / "plugin.py").write_text(f"{source}\nimport site_library")
+    check_installation(f"{tmp_path}/plugin.py:create")
+
+
+@pytest.mark.parametrize(
+    ("statement", "kind"),
+    [
+        ("raise TrainerError('record 7777')", "TrainerError"),
+        ("import record_7777", "ModuleNotFoundError"),
+        ("return [0] * 7777", "the result has a wrong shape"),
+    ],
+)
+def test_failure_without_privacy_names_only_its_kind(tmp_path, caplog, statement, kind):
+    (path := tmp_path / "reading.py").write_text(
+        "from padsum.learning.trainer import TrainerError\n"
+        "class Trainer:\n"
+        "    __init__ = predict = lambda *_: None\n"
+        "    get_initial_parameters = lambda _: [0]\n"
+        f"    def train(*_): {statement}\n"
+    )
+    model = create_model(build_job(trainer=f"{path}:Trainer", privacy=NO_PRIVACY), np.zeros(1, np.float32))
+    with closing(build_contributor(trainer=model.job.trainer, privacy=NO_PRIVACY)) as contributor:
+        assert compute_problem(contributor, model).endswith(f"failed in train: {kind}; see this hospital's log")
+    assert "7777" in caplog.text
 
 
 @pytest.mark.parametrize("settings", [{}, {"privacy": NO_PRIVACY}], ids=["private", "without privacy"])

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.deadline import DeadlineTrainer
+from padsum.learning.plugins.installation import check_installation
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
@@ -59,6 +60,13 @@ class PluginHost:
 
     def open_plugin(self, progress: JobProgress) -> HostedPlugin:
         """Return the plug-in of a job whose trainer the site permits. No record can cause an error here."""
+        try:
+            return self._open_plugin(progress)
+        except TrainerError as error:
+            error.summary = str(error)
+            raise
+
+    def _open_plugin(self, progress: JobProgress) -> HostedPlugin:
         job = progress.job
         with self._lock:
             if self._retained_ids is not None and progress.job_id not in self._retained_ids:
@@ -99,6 +107,8 @@ class PluginHost:
             self._closing_threads[-1].start()
 
     def _create_plugin(self, job: JobSpec) -> HostedPlugin:
+        if job.has_opaque_plugin:
+            check_installation(job.trainer)
         settings = self._settings
         context = dataclasses.replace(create_context(job, self._hospital_id), device=settings.device)
         process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer

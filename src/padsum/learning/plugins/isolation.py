@@ -122,6 +122,9 @@ class _TrainerProcess:
 class InvalidValuesError(TrainerError):
     """A plug-in's result is not finite, or its scores are outside of [0, 1]."""
 
+    def __init__(self, message: str) -> None:
+        super().__init__(message, summary=message)
+
 
 class IsolatedTrainer:
     """A Trainer whose calls return a finite array of the right shape within `timeout_s`, or raise TrainerError.
@@ -238,7 +241,12 @@ class IsolatedTrainer:
                 else:
                     cause = str(error)
                 error_type = PluginSetupError if isinstance(error, PluginSetupError) else TrainerError
-                raise error_type(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
+                summary = (
+                    cause if isinstance(error, TimeoutError | EOFError | ConnectionError) else type(error).__name__
+                )
+                summary = error.summary if isinstance(error, TrainerError) else summary
+                prefix = f"trainer {self._load_request.import_path!r} failed in {stage}: "
+                raise error_type(prefix + cause, summary=prefix + summary) from error
             finally:
                 if self._process and self._process.needs_replacement:
                     self._kill_process()
@@ -263,8 +271,8 @@ class IsolatedTrainer:
                 case PluginState(state, needs_new_process):
                     self._load_request = replace(self._load_request, state=state)
                     process.needs_replacement = needs_new_process
-                case Failure(message, cause):
-                    raise _ERROR_TYPES[cause](message)
+                case Failure(message, cause, error_name):
+                    raise _ERROR_TYPES[cause](message, summary=error_name)
                 case InlineArray() as result:
                     return result.decode()
 
@@ -276,7 +284,8 @@ class IsolatedTrainer:
 
 def _check_shape(result: FloatArray, expected_shape: tuple[int, ...] | None) -> None:
     if result.shape != (expected_shape or (max(result.size, 1),)):
-        raise TrainerError(f"the result has shape {result.shape}; expected {expected_shape or '(parameter_count,)'}")
+        message = f"the result has shape {result.shape}; expected {expected_shape or '(parameter_count,)'}"
+        raise TrainerError(message, summary="the result has a wrong shape")
 
 
 def check_values(result: NDArray[np.floating], is_probability: bool) -> None:

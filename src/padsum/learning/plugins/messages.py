@@ -132,6 +132,7 @@ Request: TypeAlias = (
 class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
     cause: Literal["call", "setup", "prediction unsupported"] = "call"
+    error_name: str = "TrainerError"
 
 
 class PluginState(msgspec.Struct, frozen=True, tag=True):

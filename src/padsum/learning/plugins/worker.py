@@ -112,13 +112,11 @@ class RequestHandler:
         except TrainerError as error:
             return Failure(str(error), "setup" if isinstance(error, PluginSetupError) else "call")
         except Exception as error:
-            # A hospital reports the failure to the coordinators. The exception's text may quote records or
-            # parameters, so it goes only to the local standard error.
+            # The exception's text may quote records or parameters, so it goes only to the local standard error.
             traceback.print_exc()
             module_name = f" ({error.name})" if isinstance(error, ImportError) and error.name else ""
             detail = f": {error}" if self._reveals_errors else "; the traceback is in the local log"
-            is_setup = isinstance(request, LoadRequest) and isinstance(error, ImportError)
-            return Failure(f"{type(error).__name__}{module_name}{detail}", "setup" if is_setup else "call")
+            return Failure(f"{type(error).__name__}{module_name}{detail}", error_name=type(error).__name__)
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
