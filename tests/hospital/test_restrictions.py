@@ -130,6 +130,14 @@ def test_statistic_needs_an_approval_while_the_limits_are_not_accepted(config):
     assert find_denial(config) == "the feature statistic is not approved"
 
 
+def test_copy_creates_no_directory_of_a_missing_data_set(config):
+    commands.set_state(config, "paused")
+    shutil.rmtree(config.learning.data)
+    with pytest.raises(FileNotFoundError):
+        Site(config).consent.store_copies()
+    assert not config.learning.data.exists() and list_copy_paths(config)[0].exists()
+
+
 def test_full_copy_in_the_log_omits_only_the_oldest_jobs():
     kept = [Restriction(0.0, "state", "left"), Restriction(0.0, MODEL.statistic_key, "refused")]
     jobs = [Restriction(float(index), f"{index:016x}", "refused") for index in range(2000)]

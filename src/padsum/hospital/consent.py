@@ -116,7 +116,9 @@ class ConsentMonitor:
         for path in list_copy_paths(self._config):
             try:
                 if (stored := read_if_exists(path)) != content and (restrictions or stored is not None):
-                    create_directory(path.parent)
+                    # A missing data set may be a volume that is not mounted.
+                    if path.parent.parent.is_dir():
+                        create_directory(path.parent)
                     write_durably(path, content)
             except OSError as error:
                 last_error = error

@@ -253,7 +253,7 @@ class Contributor:
             release = Release(
                 plan.plan_hash, plan.site_count or 0, plan.policy, round_encoding, column_count, sender_ids
             )
-            self.site.statistics.store_upload(progress.statistic_key, release, symbols)
+            self.site.statistics.store_upload(release, symbols)
         return symbols
 
     def describe_release(self, model: GlobalModel) -> tuple[Release | None, bytes]:

@@ -127,8 +127,8 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
         may_use_statistic = has_lost_job or any(job.statistic_key for job in plan.ended_jobs)
         if may_use_statistic and not any(outcome.has_statistic for outcome in kept.outcomes):
             lines.append(
-                "Features: hospitals release the feature statistic only once. If only lost models have it, "
-                "all later jobs train unwhitened."
+                "Features: if only lost models have the feature statistic, the hospitals supply it to the next job "
+                "that needs it. Jobs that start before `padsum cluster-version --commit` train unwhitened."
             )
     # The job IDs are the hospitals' texts.
     return list(map(replace_control_characters, lines))

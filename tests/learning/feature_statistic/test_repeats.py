@@ -102,10 +102,11 @@ def test_site_records_no_list_that_its_plan_forbids(tmp_path, listed_ids):
         site.site.statistics.record_release(plan.plan_hash, listed_ids)
 
 
-def test_new_noise_ends_the_repeats_of_an_unconfirmed_upload(tmp_path):
+@pytest.mark.parametrize("cluster_version", [1, 2])
+def test_new_noise_ends_the_repeats_of_an_unconfirmed_upload(tmp_path, cluster_version):
     upload(site := start_site(tmp_path), model := create_model(build_job()), 1)
     release = site.describe_release(model)[0].close_list(LISTED_IDS)
-    upload(site, model, 2)
+    upload(site, create_model(build_job(), cluster_version=cluster_version), 2)
     with pytest.raises(PadsumError, match="already contributed"):
         upload(start_site(tmp_path), model.repeat_release(release), 3)
 

@@ -114,19 +114,17 @@ class StatisticRecord:
         return self._statistics.get(key, b"") if self._is_approved(key) else b""
 
     def begin_upload(self, key: str, plan_hash: bytes) -> None:
-        """From now on, this site confirms the list of no earlier plan."""
+        """From now on, this site confirms the list of no earlier plan, and repeats no earlier upload."""
         with self._lock:
             self._check_upload(key, None)
+            if self._contributions[key].upload:
+                self._replace_upload(key, UNSET)
             self._last_plans[key] = plan_hash, None
 
-    def store_upload(self, key: str, release: Release, symbols: NDArray[np.int8]) -> None:
+    def store_upload(self, release: Release, symbols: NDArray[np.int8]) -> None:
         """Call this after `begin_upload`, and send nothing if it raises."""
         with self._lock:
-            stored = self._read_record()
-            if self._find_key(release.plan_hash) != key or _select_release(stored.get(key)):
-                raise PadsumError(f"this site has already contributed to the statistic {key!r}")
-            upload = StoredUpload(release, symbols.tobytes())
-            self._write_record(stored, key, replace(self._contributions[key], upload=upload))
+            self._replace_upload(self._find_key(release.plan_hash), StoredUpload(release, symbols.tobytes()))
 
     def begin_repeat(self, key: str, plan_hash: bytes, job_id: str, release: Release) -> NDArray[np.int8]:
         """Like `begin_upload`, and return the integers of this site's upload in `release`."""
@@ -153,6 +151,11 @@ class StatisticRecord:
                 self._contributions[key] = earlier
                 raise PadsumError(f"{RECORD_NAME} has another release of the statistic {key!r}")
             self._write_record(stored, key, released)
+
+    def _replace_upload(self, key: str, upload: StoredUpload | msgspec.UnsetType) -> None:
+        if _select_release((stored := self._read_record()).get(key)):
+            raise PadsumError(f"this site has already contributed to the statistic {key!r}")
+        self._write_record(stored, key, replace(self._contributions[key], upload=upload))
 
     def _check_upload(self, key: str, repeated_release: Release | None) -> None:
         if key not in self._contributions or not self.can_upload(key, repeated_release):
