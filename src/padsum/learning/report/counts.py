@@ -67,7 +67,7 @@ def _build_estimate(count: NoisyCount, limit: float = math.inf) -> Estimate:
 
 def describe_counts(counts: Counts) -> str:
     text = (
-        f"From one masked sum over the data set {counts.dataset!r} at {counts.participant_count} hospitals, with 95% "
+        f"From one masked sum over {counts.participant_count} hospitals, of the data set {counts.dataset!r}, with 95% "
         "intervals for its noise. A case is a patient with a positive image, in any split."
     )
     if counts.max_partial_answer:
