@@ -103,17 +103,11 @@ class Benchmark:
         await self.wait_for_rounds(round_count + 20)
         await self.time_failover()
         key = await self.time_join()
-        joined_at, joined = time.monotonic(), await client.get_status()
         with print_duration("handover to that replica"):
             await client.call_leader(HandOverLeadership(key), int)
         await self.time_queries("at that replica")
         with print_duration("last model of the first ended job"):
             await client.get_model(job_number=2)
-        if self._arguments.wait_for_history:
-            status = await self.wait_for_status(lambda item: not item.replication.replicas[key].deferred_entry_count)
-            duration_s = time.monotonic() - joined_at
-            rate = (status.saved_round_count - joined.saved_round_count) / duration_s
-            print(f"its copy of the old aggregates: {duration_s:.1f} s more; rounds/s meanwhile: {rate:.1f}")
         for before_round_id in (round_count // 100 + 1, round_count + 1):
             with print_duration(f"prune before round {before_round_id:,}"):
                 await prune_aggregates(client, before_round_id)
@@ -147,7 +141,6 @@ def main():
     parser.add_argument("--rounds", type=int, default=100_000)
     parser.add_argument("--jobs", type=int, default=200, help="A divisor of --rounds.")
     parser.add_argument("--aggregate-bytes", type=int, default=64)
-    parser.add_argument("--wait-for-history", action="store_true", help="Also time the copy of the old aggregates.")
     arguments = parser.parse_args()
     raise_open_file_limit()
     directory = Path(tempfile.mkdtemp(prefix="long-log-"))

@@ -1,5 +1,7 @@
 # A log of a million rounds
 
+The early vote and the copy of raw segments lost data, and were [withdrawn](catch-up-before-the-vote.md).
+
 **Problem.** An empty replica needed 55 s to vote at 100,000 rounds and over 240 s at 300,000; the target is 30 s at 1,000,000.
 At 300,000, the first job list without an index took 68 s, and `padsum prune` failed after 120 s with a false "no coordinator leads".
 

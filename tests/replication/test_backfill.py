@@ -1,203 +1,210 @@
-"""A replica that is far behind votes before it has the old blobs, but only while a majority holds those without it."""
+"""A replica votes only with the blobs of its log, and counts for a change of the replicas only with all of them."""
 
-import asyncio
-from functools import partial
+import contextlib
+import shutil
+import tarfile
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.coordinator.monitoring.server_problems import find_coordinator_problems
 from padsum.coordinator.round_log import RoundStore
-from padsum.replication import segments
-from padsum.replication.backfill import Backfill, copy_segments
-from padsum.replication.disk import Disk
-from padsum.replication.errors import FormatVersionError, ReplicationError
-from padsum.replication.scrubber import list_segments, verify_segment
-from padsum.replication.segments import encode_frame, split_frames
-from padsum.replication.transfer import copy_log, serve_fetch
-from tests.replication.test_store import append_entries
-from tests.support import replicas
+from padsum.protocol.log import RoundSaved
+from tests.replication.test_resizing import request_count, wait_for_count
+from tests.support.recovery import build_permit
 from tests.support.statuses import create_status
 from tests.support.waiting import wait_until_async
 
-pytestmark = pytest.mark.usefixtures("short_segments")
-
-
-@pytest.fixture(autouse=True)
-def may_backfill(monkeypatch):
-    """Replicas defer from two segments on, and copy no old blob until this event is set."""
-    event, copy_next_blobs = asyncio.Event(), Backfill._copy_next_blobs
-
-    async def copy_when_permitted(self):
-        await event.wait()
-        await copy_next_blobs(self)
-
-    monkeypatch.setattr(replicas, "Disk", partial(Disk, min_deferred_entry_count=16))
-    monkeypatch.setattr(Backfill, "_copy_next_blobs", copy_when_permitted)
-    return event
-
-
-async def save_history(cluster):
-    """Save 10 rounds, one with a checkpoint, and 10 that the current model needs."""
-    await cluster.save_rounds(10)
-    await cluster.save_rounds(1, has_checkpoint=True)
-    replica_ids = await cluster.save_rounds(10)
-    await cluster.wait_until_healthy()
-    return replica_ids
+# The replica/ directories of release 0.5.0, with segments of 8 entries. Coordinator 2 votes, and lacks 8 aggregates.
+DEFERRED_COPY_PATH = Path(__file__).parents[1] / "released/0c82998-deferred-copy.tar.xz"
+AWAITED_TEXT = "which may have the only intact copy"
 
 
 async def replace_disk(cluster, replica_id):
     await cluster.stop(replica_id)
     cluster.wipe_disk(replica_id)
     cluster.start(replica_id)
-    await cluster.wait_until_healthy()
+
+
+def get_aggregate_path(cluster, replica_id, index):
+    return cluster.get_blob_path(replica_id, cluster.saved_entries[index].body.aggregate_digest)
 
 
 def list_held_rounds(cluster, replica_id):
-    return [cluster.get_blob_path(replica_id, entry.body.aggregate_digest).exists() for entry in cluster.saved_entries]
+    read_blob = cluster.replicas[replica_id]._store.blobs.read_blob
+    return [read_blob(entry.body.aggregate_digest) is not None for entry in cluster.saved_entries]
 
 
-def count_deferred_entries(cluster, replica_id):
-    return cluster.replicas[replica_id].get_status().own_replica.deferred_entry_count
+def get_own_status(cluster, replica_id):
+    return cluster.replicas[replica_id].get_status().own_replica
 
 
-async def finish_backfill(cluster, replica_id, may_backfill):
-    may_backfill.set()
-    await wait_until_async(lambda: not count_deferred_entries(cluster, replica_id), "the backfill had ended")
+async def wait_until_blocked(cluster, replica_id):
+    def is_blocked():
+        status = get_own_status(cluster, replica_id)
+        assert not status.is_voter
+        return AWAITED_TEXT in (status.problem or "")
+
+    await wait_until_async(is_blocked, f"replica {replica_id} awaited a blob")
+    assert get_own_status(cluster, replica_id).deferred_entry_count
+    assert not cluster.replicas[replica_id].is_caught_up
 
 
-async def test_empty_replica_votes_with_the_current_model_and_copies_the_rest_after_a_restart(cluster, may_backfill):
-    *_, other_id, empty_id = await save_history(cluster)
-    await replace_disk(cluster, empty_id)
-    held = list_held_rounds(cluster, empty_id)
-    assert not any(held[3:10])
-    assert all(held[10:])
-    assert cluster.get_blob_path(empty_id, cluster.saved_entries[10].body.model_digest).exists()
-    store = cluster.replicas[empty_id]._store
-    for first_index in list_segments(store):
-        _ = [size_bytes async for size_bytes in verify_segment(store, first_index)]
-    assert not (store.damaged_blobs or store.damaged_segments)
+async def load_deferred_copy(cluster, tmp_path):
+    await cluster.stop()
+    with tarfile.open(DEFERRED_COPY_PATH) as archive:
+        archive.extractall(tmp_path / "released", filter="data")
+    for key in range(3):
+        shutil.rmtree(cluster.get_directory(key), ignore_errors=True)
+        shutil.copytree(tmp_path / f"released/coordinator-{key}", cluster.get_directory(key))
+    async with RoundStore(cluster.get_directory(0)) as store:
+        entries = [entry async for entry in store.iterate_entries(1, store.head_state.index + 1)]
+    cluster.saved_entries = [entry for entry in entries if isinstance(entry.body, RoundSaved)]
+    assert [get_aggregate_path(cluster, 2, index).exists() for index in range(21)].count(False) == 8
 
-    await cluster.stop(empty_id)
-    cluster.start(empty_id)
-    await cluster.wait_until_healthy()
-    assert count_deferred_entries(cluster, empty_id)
-    await cluster.stop(other_id)
-    await cluster.save_rounds(2)
-    await finish_backfill(cluster, empty_id, may_backfill)
+
+async def test_copy_that_the_previous_release_has_deferred_ends_before_the_vote(cluster, tmp_path):
+    await load_deferred_copy(cluster, tmp_path)
+    get_aggregate_path(cluster, 2, -1).write_bytes(b"")
+    get_aggregate_path(cluster, 2, 5).parent.mkdir(exist_ok=True)
+    get_aggregate_path(cluster, 2, 5).write_bytes(b"torn")
+    for key in (0, 1):
+        get_aggregate_path(cluster, key, 3 + key).write_bytes(b"damaged")
+    cluster.start()
+
+    await wait_until_async(lambda: get_own_status(cluster, 2).is_voter, "replica 2 voted")
+
+    # The last aggregate is after the deferred range, and the scrubber's to repair.
+    assert all(list_held_rounds(cluster, 2)[:-1])
+    assert not cluster.replicas[2]._store.deferred_indexes
+    for key in range(3):
+        await wait_until_async(lambda key=key: all(list_held_rounds(cluster, key)), "the damage was repaired")
     await cluster.assert_no_loss()
 
 
-async def test_replacing_each_disk_in_turn_loses_no_round(cluster, may_backfill):
-    """The second and the third replica must not count on the first, which still lacks the old blobs."""
-    leader_id, second_id, first_id = await save_history(cluster)
-    await replace_disk(cluster, first_id)
-    assert count_deferred_entries(cluster, first_id)
-    for replica_id in (second_id, leader_id):
+async def test_deferred_copy_and_a_new_disk_wait_for_the_only_holder(cluster, tmp_path):
+    await load_deferred_copy(cluster, tmp_path)
+    cluster.wipe_disk(0)
+    cluster.start(0, 2)
+    await wait_until_blocked(cluster, 2)
+    await cluster.stop(2)
+    cluster.start(2)
+    await wait_until_blocked(cluster, 2)
+    assert not get_own_status(cluster, 0).is_voter
+
+    cluster.start(1)
+
+    await cluster.assert_no_loss()
+
+
+async def test_replacing_each_disk_in_turn_loses_no_round(cluster):
+    for replica_id in reversed(await cluster.save_rounds(12)):
         await replace_disk(cluster, replica_id)
+        await wait_until_async(lambda key=replica_id: get_own_status(cluster, key).is_voter, "the new disk voted")
         assert all(list_held_rounds(cluster, replica_id))
-    await finish_backfill(cluster, first_id, may_backfill)
+        await cluster.wait_until_healthy()
     await cluster.assert_no_loss()
 
 
-async def test_backfill_takes_each_blob_from_any_peer_and_omits_pruned_ones(cluster, may_backfill):
-    await cluster.save_rounds(6)
-    await cluster.save_rounds(1, has_checkpoint=True)
-    leader_id, other_id, empty_id = await save_history(cluster)
-    await replace_disk(cluster, empty_id)
-    for replica_id, entry in zip((leader_id, other_id), cluster.saved_entries[8:], strict=False):
-        cluster.get_blob_path(replica_id, entry.body.aggregate_digest).write_bytes(b"damaged")
-    leader_id, _ = await cluster.find_leader()
-    await cluster.prune_aggregates(leader_id, cluster.saved_entries[6].body.round_id)
-    await wait_until_async(lambda: cluster.replicas[empty_id].state.pruned_indexes, "the prune had arrived")
-    await finish_backfill(cluster, empty_id, may_backfill)
-    expected = [False] * 6 + [True] * 22
-    await wait_until_async(lambda: list_held_rounds(cluster, empty_id) == expected, "the pruned blobs were deleted")
-    await wait_until_async(lambda: not cluster.replicas[empty_id]._store.damaged_blobs, "no blob awaited a repair")
+async def leave_aggregate_on_stopped_replica(cluster):
+    """Only the stopped replica has the first aggregate, and another one gets a new disk. Return those two."""
+    *other_ids, empty_id, stopped_id = await cluster.save_rounds(2, has_checkpoint=True)
+    await cluster.wait_until_healthy()
+    await cluster.stop(stopped_id)
+    await wait_until_async(
+        lambda: all(item._store.snapshots[0].excluded_ids for item in cluster.replicas.values()), "it was excluded"
+    )
+    await cluster.stop(empty_id)
+    for key in other_ids:
+        get_aggregate_path(cluster, key, 0).unlink()
+    cluster.wipe_disk(empty_id)
+    cluster.start(empty_id)
+    await wait_until_blocked(cluster, empty_id)
+    return stopped_id, empty_id
 
 
-class LocalSource:
-    def __init__(self, store):
-        self.store = store
+@pytest.mark.parametrize("cluster", [3, 5], indirect=True)
+async def test_new_disk_waits_for_the_only_holder_of_an_aggregate(cluster):
+    stopped_id, empty_id = await leave_aggregate_on_stopped_replica(cluster)
 
-    async def call(self, request, reply_type):
-        return await serve_fetch(self.store, request)
+    cluster.start(stopped_id)
 
-
-async def copy_all_segments(store, source):
-    await store.probe_disk()
-    await copy_segments(store, LocalSource(source), source.state.index, source.snapshots[-1].position, None)
+    await wait_until_async(lambda: get_own_status(cluster, empty_id).is_voter, "the new disk voted")
+    assert all(list_held_rounds(cluster, empty_id))
 
 
-@pytest.mark.parametrize("own_count", [0, 5, 8, 19])
-async def test_copied_segments_replace_a_fork_and_equal_those_of_the_source(tmp_path, own_count):
-    async with RoundStore(tmp_path / "source") as source:
-        await append_entries(source, 60)
-        async with RoundStore(tmp_path / "copy") as store:
-            await append_entries(store, own_count, term=2)
-            await copy_all_segments(store, source)
-            assert store.state.index == 48
-        async with RoundStore(tmp_path / "copy") as store:
-            assert store.deferred_indexes == range(own_count // 8 * 8 + 9, 49)
-            await copy_log(store, LocalSource(source), 60, source.head_state.head_hash, None)
-            assert store.head_state == source.head_state
-            for first_index in list_segments(source):
-                assert store.segments.read_content(first_index) == source.segments.read_content(first_index)
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+async def test_new_disk_votes_without_an_aggregate_that_every_replica_lacks(cluster):
+    stopped_id, empty_id = await leave_aggregate_on_stopped_replica(cluster)
+    cluster.wipe_disk(stopped_id)
+
+    cluster.start(stopped_id)
+
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    await wait_until_async(lambda: not get_own_status(cluster, empty_id).deferred_entry_count, "the loss was known")
+    assert get_own_status(cluster, empty_id).damaged_file_count == 1
 
 
-def flip_bit(files, other_files):
-    data = bytearray(files.read_content(25))
-    data[-20] ^= 1
-    return data
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+async def test_prune_ends_the_wait_for_an_aggregate(cluster):
+    _, empty_id = await leave_aggregate_on_stopped_replica(cluster)
+
+    await cluster.prune_aggregates((await cluster.find_leader())[0], cluster.saved_entries[-1].body.round_id)
+
+    await wait_until_async(lambda: get_own_status(cluster, empty_id).is_voter, "the new disk voted")
 
 
-def change_entry(files, other_files):
-    """Its checksum is right, so only the hash chain shows the change."""
-    records = files.read_records(25, 8)
-    records[3] = replace(records[3], entry=replace(records[3].entry, wall_time=1.0))
-    header_bytes = segments.FRAME_HEADER.size + len(split_frames(data := files.read_content(25))[0])
-    return data[:header_bytes] + b"".join(map(encode_frame, records))
+async def test_forced_recovery_ends_the_wait_for_an_aggregate(cluster):
+    _, empty_id = await leave_aggregate_on_stopped_replica(cluster)
+    await cluster.wait_for_reason("which may have the only copies; `padsum recover`")
+
+    permit = build_permit([replica._machine.view.own for replica in cluster.replicas.values()])
+    for replica in cluster.replicas.values():
+        await replica.handle_operator_request(ForceRecovery(permit, None))
+
+    await cluster.save_rounds(1)
+    assert cluster.replicas[empty_id].state.forced_recovery_term
 
 
-@pytest.mark.parametrize(
-    "build_content",
-    [
-        flip_bit,
-        change_entry,
-        lambda files, other_files: files.read_content(25)[:-1],
-        lambda files, other_files: files.read_content(25) + b"\0",
-        lambda files, other_files: b"",
-        lambda files, other_files: files.read_content(33),
-        lambda files, other_files: other_files.read_content(25),
-    ],
-)
-async def test_damaged_segment_is_not_stored(tmp_path, build_content):
-    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "other") as other:
-        await append_entries(source, 60)
-        await append_entries(other, 60, term=2)
-        source.segments.get_path(25).write_bytes(build_content(source.segments, other.segments))
-        async with RoundStore(tmp_path / "copy") as store:
-            with pytest.raises(ReplicationError, match="segment"):
-                await copy_all_segments(store, source)
-            assert store.head_state.index < 25
-            assert not store.segments.get_path(25).exists()
+@contextlib.contextmanager
+def prevent_repairs(cluster, replica_ids, monkeypatch):
+    async def find_no_blob(digest):
+        return None
+
+    with monkeypatch.context() as patch:
+        for key in replica_ids:
+            patch.setattr(cluster.replicas[key]._peers, "fetch_blob", find_no_blob)
+        yield
 
 
-async def test_segment_of_a_later_format_is_refused(tmp_path, monkeypatch):
-    async with RoundStore(tmp_path) as store:
-        with monkeypatch.context() as patch:
-            patch.setattr(segments, "FORMAT_VERSION", segments.FORMAT_VERSION + 1)
-            await append_entries(store, 8)
-        with pytest.raises(FormatVersionError):
-            store.segments.scan_copy(1, store.segments.read_content(1))
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+async def test_shrinking_waits_for_the_repair_of_an_aggregate_but_not_for_a_lost_one(cluster, monkeypatch):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    with prevent_repairs(cluster, (0, 1), monkeypatch):
+        for index, replica_ids in enumerate([range(5), (0, 1)]):
+            for key in replica_ids:
+                get_aggregate_path(cluster, key, index).unlink()
+            for key in replica_ids:
+                assert not await cluster.replicas[key]._store.verify_blobs(cluster.saved_entries[index])
+        await request_count(cluster, 3)
+        await cluster.save_rounds(3)
 
+        def do_only_the_damaged_replicas_wait():
+            statuses = [replica.get_status() for replica in cluster.replicas.values()]
+            assert all(status.replica_counts == (5,) for status in statuses)
+            return any(status.awaited_ids == (0, 1) for status in statuses)
 
-async def test_source_refuses_segments_that_it_has_not_committed(tmp_path):
-    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "copy") as store:
-        await append_entries(source, 32)
-        await store.probe_disk()
-        with pytest.raises(ReplicationError, match="has not committed the entry with index=32"):
-            await copy_segments(store, LocalSource(source), 32, source.snapshots[-1].position, None)
+        await wait_until_async(do_only_the_damaged_replicas_wait, "the change awaited replicas 0 and 1")
+
+    await wait_for_count(cluster, 3)
+    assert all(list_held_rounds(cluster, key)[1] for key in range(3))
+    with contextlib.suppress(ExceptionGroup):
+        # They may have retired by now.
+        await cluster.stop(3, 4)
 
 
 def test_status_warns_against_replacing_another_disk():

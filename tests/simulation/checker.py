@@ -67,12 +67,14 @@ class HospitalMemory:
 
 
 class Checker:
-    def __init__(self, timeline, collusion_threshold, min_participants, keys, replica_disks):
+    def __init__(self, timeline, collusion_threshold, min_participants, keys, replicas):
+        """`replicas` has the present `coordinators`, and `get_replica_counts`."""
         self.rounds = {}
         # By job ID, as the operator has chosen it. Any other job has the whole roster.
         self.cohorts = {}
         # Round ID -> the published RoundSaved body, and the aggregate's bytes.
         self.saved_rounds, self.aggregates = {}, {}
+        self.saved_indexes = {}
         self.forgotten_round_count = 0
         # Never cleared: a lagging hospital may show a round that was saved before a forced recovery.
         self._ever_saved_round_ids = set()
@@ -80,7 +82,7 @@ class Checker:
         self.first_kept_round_id = 0
         # By machine name, so a second copy of a hospital has its own, and then by job ID.
         self.shown_round_ids = defaultdict(Counter)
-        self._timeline, self._keys, self._replica_disks = timeline, keys, replica_disks
+        self._timeline, self._keys, self._replicas = timeline, keys, replicas
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
         self._use_counts, self._key_job_ids = Counter(), {}
@@ -95,6 +97,10 @@ class Checker:
         self._saved_times, self._hello_times = {}, {}
         # By hospital process with only unconfirmed Hello messages: the last round saved before the first of them.
         self._min_acceptance_round_ids = {}
+
+    @property
+    def _replica_disks(self):
+        return [machine.disk for machine in self._replicas.coordinators]
 
     def require(self, condition, promise, detail):
         if not condition:
@@ -413,10 +419,11 @@ class Checker:
         contents = (data for disk in self._replica_disks for data in disk.written_contents)
         aggregate = next((data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"]), None)
         copy_count = sum(aggregate in disk.written_contents for disk in self._replica_disks)
-        is_majority = 2 * copy_count > len(self._replica_disks)
+        is_majority = 2 * copy_count > min(self._replicas.get_replica_counts())
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
             self._ever_saved_round_ids.add(round_id)
+            self.saved_indexes[round_id] = entry["index"]
             self._saved_terms[round_id], self._saved_times[round_id] = entry["term"], self._timeline.now
             self._check_sum(round_id, read_ids(body["participant_ids"]), parse_aggregate(aggregate).tolist())
 

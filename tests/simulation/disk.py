@@ -27,11 +27,15 @@ class Disk:
         self.free_bytes = 2**40
         self.latency_s = 0.001
         self.is_hung = False
+        # A replica clears this once it has caught up again.
+        self.has_lost_writes = False
         self.read_faults = []
         # While a thread runs, this collects the times at which its hung reads end. Otherwise they pause the process.
         self.thread_resume_times = None
         # If set, this is called during the next write, and must kill the writing process.
         self.interrupt_write = None
+        # The same for the next write of many files at once.
+        self.interrupt_bulk_write = None
         # If set, this gets the disk, a file's name, its completely written content, and its new content or None.
         self.observe_write = None
         self._torn_files = {}
@@ -57,7 +61,7 @@ class Disk:
         return self.files[path.text]
 
     def restore(self, files):
-        self.files = dict(files)
+        self.files, self.has_lost_writes = dict(files), True
         if not files:
             self.directories.clear()
 
@@ -86,6 +90,20 @@ class Disk:
                 interrupt()
             raise OSError(errno.ENOSPC, "No space left on device")
         self.change_file(path.text, data)
+
+    def write_files(self, files):
+        """An interruption leaves each new file absent, torn or whole, in any order. An existing one is never torn."""
+        process = next(iter(files)).process
+        if process.is_alive and (interrupt := self.interrupt_bulk_write or self.interrupt_write):
+            self.interrupt_bulk_write = self.interrupt_write = None
+            for path, data in files.items():
+                torn_data = self._generator.choice((None, b"", data[: len(data) // 2], data))
+                if torn_data is not None and path.text not in self.files:
+                    self.change_file(path.text, torn_data)
+            interrupt()
+            raise OSError(errno.EIO, "the process has ended")
+        for path, data in files.items():
+            write_durably(path, data)
 
     def append(self, path, offset, data):
         prefix = self.get_content(path)[:offset]
@@ -192,7 +210,7 @@ REPLICA_DISK = ReplicaDisk(
     append_durably=STORAGE_FUNCTIONS["append_durably"],
     create_directory=STORAGE_FUNCTIONS["create_directory"],
     sync_directory=STORAGE_FUNCTIONS["sync_directory"],
-    write_verifiable_files=lambda files: [write_durably(*item) for item in files.items()],
+    write_verifiable_files=lambda files: next(iter(files)).disk.write_files(files),
     sync_file=lambda path: None,
     iterate_uncached=lambda path: [path.read_bytes()],
     get_free_bytes=lambda path: path.disk.free_bytes,

@@ -94,14 +94,14 @@ class Faults:
         self._repairs = {}
         self._is_active = True
 
-    def schedule_faults(self, start_time, end_time):
+    def schedule_faults(self, start_time, end_time, max_count=None):
         """Each seed draws from a few kinds only, so that repetitions and pairs of one kind are frequent."""
         generator = self._generator
         kinds = self._kinds or [
             *generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5)),
             *self.extra_kinds,
         ]
-        for _ in range(generator.randint(2, end_time + 3)):
+        for _ in range(generator.randint(2, max_count or end_time + 3)):
             self._timeline.schedule(
                 generator.uniform(start_time, end_time), None, self.arm_fault, generator.choice(kinds)
             )
@@ -175,14 +175,16 @@ class Faults:
         """The machine may return with an old or empty disk, unless a majority of the replicas would then have one."""
         self._stop_machine(machine, duration_s, is_power_loss=is_power_loss)
         coordinators = self._simulation.coordinators
-        loss_count = sum(item.has_lost_writes or item is machine for item in coordinators)
+        loss_count = sum(item.disk.has_lost_writes or item is machine for item in coordinators)
         if files is None and self._generator.random() < 0.5:
             files = self._generator.choice([{}, *machine.snapshots])
-        if files is not None and (machine.role == "hospital" or 2 * loss_count < len(coordinators)):
+        if files is not None and (machine.role == "hospital" or 2 * loss_count < self._get_min_replica_count()):
             self.counts[f"{machine.role}_{'old' if files else 'empty'}_disk"] += 1
             self._simulation.log(f"  {machine.name} gets a disk with file_count={len(files)}")
             machine.disk.restore(files)
-            machine.has_lost_writes = True
+
+    def _get_min_replica_count(self):
+        return len(self._simulation.coordinators)
 
     def _stop_machine(self, machine, duration_s, *, is_power_loss=False):
         machine.stop(is_power_loss=is_power_loss)

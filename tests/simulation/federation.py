@@ -14,6 +14,7 @@ from padsum.protocol.roster import Endpoint, Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from tests.simulation.checker import Checker, decode_frame
+from tests.simulation.durability import DurabilityChecker
 from tests.simulation.keys import KeyService
 from tests.simulation.learning import Contributor, TinyModel, load_model
 from tests.simulation.long_updates import LongContributor, LongModel
@@ -80,11 +81,12 @@ class Simulation:
         drawn_count = random.Random(f"aggregators {seed}").choice((0, 0, 1, 2))
         node_count = drawn_count if aggregator_node_count is None else aggregator_node_count
         self.aggregators = [AggregatorMachine(self, key) for key in range(node_count)]
-        disks = [machine.disk for machine in self.coordinators]
-        self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
+        self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, self)
         self.retention = RetentionChecker(self.timeline, self.checker)
-        for disk in disks:
-            disk.observe_write = self.retention.observe_write
+        self.durability = DurabilityChecker(self)
+        self.timeline.check_step = self.durability.check_aggregates
+        for machine in self.coordinators:
+            machine.disk.observe_write = self.observe_replica_write
         self.faults = ReadFaults(self, fault_kinds)
         # These faults take long, so only a tenth of the seeds adds one to its kinds.
         if (drawn := random.Random(f"retention {seed}")).random() < 0.1:
@@ -97,6 +99,14 @@ class Simulation:
         self._trace = hashlib.blake2s()
         self._last_frame = None
         self._forced_generations, self.has_correct_clocks = set(), False
+
+    def get_replica_counts(self):
+        """Return each number of replicas of which a commit now needs a majority."""
+        return (len(self.coordinators),)
+
+    def observe_replica_write(self, disk, name, old_data, data):
+        self.durability.is_due = True
+        self.retention.observe_write(disk, name, old_data, data)
 
     def load_model(self, data):
         return self.model_type(load_model(data).steps)
@@ -116,7 +126,7 @@ class Simulation:
             self.checker.forget_saved_rounds()
             for machine in self.coordinators:
                 if not (machine.is_serving and machine.replica_machine.view.own.incarnation in generation.members):
-                    machine.has_lost_writes = True
+                    machine.disk.has_lost_writes = True
 
     def get_wall_time(self):
         return self.timeline.now if self.has_correct_clocks else self.generator.uniform(0, 4e9)

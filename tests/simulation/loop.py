@@ -45,6 +45,7 @@ class Timeline:
         self.sequence = itertools.count()
         self.process = None
         self.violation = None
+        self.check_step = lambda: None
         self._events = []
 
     def schedule(self, time, process, callback, *arguments):
@@ -71,6 +72,7 @@ class Timeline:
                 process.ready.append(handle)
                 if self.now >= process.paused_until:
                     process.run_ready()
+            self.check_step()
             if self.violation is not None:
                 raise self.violation
         self.now = end_time

@@ -9,6 +9,7 @@ from padsum.aggregator.daemon import AggregatorNode
 from padsum.config.keys import KeySettings, KeyShard
 from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
+from padsum.errors import ConfigError
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.learning.job import JobSpec
@@ -32,6 +33,8 @@ class Machine:
     role = ""
     # One of aggregator_faults.SUM_FAULTS.
     sum_fault = None
+    # Set at a machine that a later roster has added.
+    bundled_roster = None
 
     def __init__(self, simulation, node_id, suffix=""):
         self.simulation, self.network, self.node_id = simulation, simulation.network, node_id
@@ -79,12 +82,13 @@ class Machine:
 
     def build_config(self, process, **fields):
         simulation = self.simulation
+        signed_roster = self.bundled_roster or simulation.signed_roster
         return SimpleNamespace(
             name=self.certificate_name,
             data_directory=DiskPath(process, "data"),
             credentials=None,
-            signed_roster=simulation.signed_roster,
-            roster=simulation.signed_roster.roster,
+            signed_roster=signed_roster,
+            roster=signed_roster.roster,
             authority_public_key=AUTHORITY_KEY,
             policy=simulation.policy,
             load_authority_certificate=lambda: None,
@@ -93,7 +97,8 @@ class Machine:
         )
 
     def get_coordinator_addresses(self):
-        return {machine.node_id: Address(machine.name, 1) for machine in self.simulation.coordinators}
+        members = (self.bundled_roster or self.simulation.signed_roster).roster.coordinators
+        return {member.member_id: Address(member.name, 1) for member in members}
 
     def _record_event(self, process, event):
         if process.is_alive:
@@ -167,10 +172,8 @@ class AggregatorMachine(Machine):
 
 
 class CoordinatorMachine(Machine):
-    """`has_lost_writes` stays set until the replica has caught up again."""
-
     role = "coordinator"
-    has_lost_writes = False
+    is_retired = False
     replica_state = coordinator = etcd = None
 
     @property
@@ -208,12 +211,17 @@ class CoordinatorMachine(Machine):
     def start(self):
         if self.process is None or not self.process.is_alive:
             self.replica_state = self.coordinator = None
-        super().start()
+        if not self.is_retired:
+            super().start()
+
+    def retire(self):
+        self.is_retired = True
+        self.stop()
 
     async def run_daemon(self, process, observer):
         peers = [
-            SimpleNamespace(coordinator_id=item.node_id, address=Address(item.name, 1), etcd_peer_address=item.name)
-            for item in self.simulation.coordinators
+            SimpleNamespace(coordinator_id=key, address=address, etcd_peer_address=address.host)
+            for key, address in self.get_coordinator_addresses().items()
         ]
         config = self.build_config(
             process,
@@ -245,7 +253,12 @@ class CoordinatorMachine(Machine):
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
         )
         self.coordinator = Coordinator(config, observer, environment)
-        await self.coordinator.run(context=None)
+        try:
+            await self.coordinator.run(context=None)
+        except* ConfigError:
+            if self.node_id < max(simulation.get_replica_counts()):
+                raise
+            self.retire()
 
     async def handle_operator_request(self, request):
         return await self.coordinator.operators.handle_request(request)
@@ -256,7 +269,7 @@ class CoordinatorMachine(Machine):
         elif isinstance(event, events.RoundAbandonCommitted) and "does not fit" in event.reason:
             self.simulation.faults.counts["overflows"] += 1
         elif isinstance(event, events.ReplicaStateChanged):
-            self.replica_state = event.state
+            self.replica_state, self.simulation.durability.is_due = event.state, True
             if generation := self.replica_machine.view.own.generation:
                 self.simulation.observe_generation(generation)
-            self.has_lost_writes = self.has_lost_writes and event.state not in ("leader", "follower")
+            self.disk.has_lost_writes &= event.state not in ("leader", "follower")

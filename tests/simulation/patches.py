@@ -74,6 +74,8 @@ def _build_replacements(simulation):
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.VerifyKey": HashKey,
         "protocol.signing._agree_on_secret": lambda private_key, peer_public_key: b"",
+        # A short copy then writes many files at once.
+        "replication.blobs.MIN_BULK_FILE_COUNT": 3,
         # A small limit, so that a short run needs snapshots.
         "protocol.history.MAX_STEP_COUNT": 2,
         # The state of the whole process, which earlier tests and simulations have filled.

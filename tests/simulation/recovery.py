@@ -35,12 +35,12 @@ class RecoverySimulation(Simulation):
     def __init__(self, seed, *, fault_kinds=(), is_long=False, is_verbose=False, **traits):
         hospital_count = self._choose_hospital_count(seed, traits)
         super().__init__(seed, is_long=is_long, is_verbose=is_verbose, hospital_count=hospital_count)
-        service, disks = self.key_service, [machine.disk for machine in self.coordinators]
+        service = self.key_service
         self.model_type, self.contributor_type = LongModel, LongContributor
         service.rates = self.key_rates = self._configure_federation(traits)
         service.cursors = dict.fromkeys(service.rates, 0.0)
         threshold, min_participants = self.policy.collusion_threshold, self.policy.min_participants
-        self.checker = Checker(self.timeline, threshold, min_participants, service.keys, disks)
+        self.checker = Checker(self.timeline, threshold, min_participants, service.keys, self)
         # The earlier rate is comparable only if a later leader is as near to the hospitals as the first one.
         for machine in self.coordinators:
             machine.latency_s = self.coordinators[0].latency_s

@@ -77,7 +77,6 @@ def run_fork(is_recovery_first):
     def restore_disks(files_by_machine):
         for machine, files in files_by_machine.items():
             machine.disk.restore(files)
-            machine.has_lost_writes = True
         simulation.checker.forget_saved_rounds()
         simulation.checker.shown_round_ids.clear()
 

@@ -47,14 +47,6 @@ class RoundLogFormat:
     def get_checkpoint_index(self, state: LogState, series_id: str) -> int:
         return state.get_job(series_id).checkpoint.entry_index
 
-    def list_current_indexes(self, state: LogState) -> Sequence[int]:
-        jobs = [job for job in state.jobs.values() if not job.is_ended]
-        indexes = [index for job in jobs for index in (job.checkpoint.entry_index, *job.step_indexes)]
-        if (unnamed_job := state.jobs.get(UNNAMED_JOB_ID)) is not None:
-            # Releases up to 0.4.0 have one job at a time, and no `step_indexes`.
-            indexes += range(unnamed_job.checkpoint.entry_index, unnamed_job.version.entry_index + 1)
-        return [*indexes, *(entry.index for entry in state.closed_entries)]
-
     def get_result_digest(self, entry: Entry) -> bytes | None:
         return entry.body.model_digest if isinstance(entry.body, log.RoundSaved | log.JobChanged) else None
 

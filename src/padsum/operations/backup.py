@@ -34,7 +34,7 @@ from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient, find_lea
 from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import Entry, JobArchived, JobChanged, JobScheduled, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
-from padsum.replication.errors import DamagedLogError, DiskWriteError
+from padsum.replication.errors import BlobUnavailableError, DamagedLogError, DiskWriteError
 from padsum.replication.machine.quorum import get_majority
 from padsum.replication.messages import FetchBlob
 from padsum.replication.records import LogPosition
@@ -211,7 +211,7 @@ async def _list_possible_holders(client: OperatorClient, digests: Collection[byt
         try:
             await RemoteReplica(source).call(FetchBlob(digest), bytes)
         except (RemoteError, RpcUnavailableError) as error:
-            return type(error) is RemoteError
+            return isinstance(error, BlobUnavailableError)
         return False
 
     holder_ids = []

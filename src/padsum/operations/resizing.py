@@ -128,7 +128,9 @@ async def wait_for_count(
             if leader.replica_counts == (count,):
                 commit_index, timeout_s = commit_index or leader.commit_index, max(timeout_s, RECORD_TIMEOUT_S)
                 late_ids = [
-                    item.coordinator_id for item in leader.replicas[:count] if item.saved_commit_index < commit_index
+                    item.coordinator_id
+                    for item in leader.replicas[:count]
+                    if item.saved_commit_index < commit_index or item.deferred_entry_count
                 ]
                 if not late_ids:
                     return None

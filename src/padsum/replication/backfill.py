@@ -1,192 +1,184 @@
-"""A replica that is far behind copies whole segments, votes, and only then copies the blobs of the old entries.
+"""A replica votes only with the blobs of its log, except those that are pruned, or that every replica lacks.
 
-It defers only blobs that a majority of the replicas holds without it. Each so stays on as many disks as its commit
-required, and this replica is to it what a lagging follower is to a recent one (journal/decisions/long-log.md).
+A copy of the log stops before an entry whose blob only an absent replica may have, so the log itself records what is
+left to do. Release 0.5.0 copied old entries without their blobs. That copy is finished here, before the vote.
 """
 
 import asyncio
 import contextlib
-import itertools
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from padsum.errors import PadsumError
+from padsum.formatting import format_ids
 from padsum.replication.blobs import has_digest
-from padsum.replication.errors import BlobUnavailableError, ReplicationError
-from padsum.replication.messages import (
-    MAX_FETCHED_BLOB_COUNT,
-    MAX_FETCHED_SEGMENT_COUNT,
-    FetchBlobs,
-    FetchSegments,
-    Heartbeat,
-    Report,
-)
+from padsum.replication.errors import BlobUnavailableError, DiskReadError, IncompleteCopyError, ReplicationError
+from padsum.replication.messages import MAX_FETCHED_RECORD_COUNT, FetchBlob, FetchBlobs
 from padsum.replication.peers import PeerSet
 from padsum.replication.records import ChainedEntry, LogPosition
 from padsum.replication.store import AnyStore
-from padsum.replication.transfer import Source, copy_log, fetch_records, prefetch_replies
-from padsum.replication.unconfirmed import BlobFinder
-from padsum.storage import path_exists
+from padsum.replication.transfer import Source, fetch_pruned_indexes
+from padsum.tasks import Notifier
 
-RETRY_INTERVAL_S = 2.0
+RETRY_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
 
-def has_whole_history(heartbeat: Heartbeat) -> bool:
-    return heartbeat.report.is_trusted and not heartbeat.status.deferred_entry_count
-
-
-def find_deferrable_index(heartbeats: Iterable[Heartbeat], leader: Report, majority: int) -> int:
-    """Return the last entry of the log of `leader` that `majority` of the senders have committed with all blobs."""
-    indexes = sorted(
-        item.report.local.committed.index
-        for item in heartbeats
-        if has_whole_history(item) and item.report.generation == leader.generation
-    )
-    return indexes[-majority] if len(indexes) >= majority else 0
-
-
-async def copy_segments(
-    store: AnyStore, source: Source, last_index: int, target: LogPosition, find_blob: BlobFinder
-) -> None:
-    """Copy full segments before the entry `last_index` without their blobs. The caller holds `store.lock`.
-
-    The log of `source` must contain `target`.
-    """
-    segments = store.segments
-    start = segments.get_start(store.head_state.index + 1) + segments.entry_count
-    if len(first_indexes := range(start, segments.get_start(last_index + 1), segments.entry_count)) < 2:
-        return
-    # This fills the current segment, and replaces the entries that conflict with those of `source`.
-    (record,) = await fetch_records(source, start - 1, 1, store.log_format.entry_type, target)
-    await copy_log(store, source, start - 1, record.entry.entry_hash, find_blob)
-
-    async def fetch_segments(indexes: range) -> list[tuple[bytes, bytes, bytes]]:
-        """Return each segment's content, and the hashes before and after it."""
-        contents, copies = await source.call(FetchSegments(indexes.start, len(indexes), target), list[bytes]), []
-        for first_index, data in zip(indexes, contents or [b""], strict=False):
-            # A scan takes milliseconds. A thread would hold the interpreter lock, and so delay each read of a socket.
-            copies.append((data, *segments.scan_copy(first_index, data)))
-            await asyncio.sleep(0)
-        return copies
-
-    replies = prefetch_replies(
-        first_indexes,
-        fetch_segments,
-        lambda copies: (len(copies), sum(len(data) for data, _, _ in copies)),
-        lambda: MAX_FETCHED_SEGMENT_COUNT,
-    )
-    # A segment is stored once the next one has arrived, whose header spares a replay.
-    copies: list[tuple[bytes, bytes, bytes]] = []
-    async with contextlib.aclosing(replies):
-        async for reply in replies:
-            copies = [*copies[-1:], *reply]
-            contents, start_hashes, end_hashes = zip(*copies, strict=True)
-            if start_hashes != (store.head_state.head_hash, *end_hashes[:-1]):
-                raise ReplicationError(f"the source's segments do not extend last_index={store.head_state.index}")
-            store.require_space(store.head_state.index + 1)
-            if len(contents) > 1:
-                await store.append_segments(contents[:-1], contents[-1])
-
-
 class Backfill:
-    """Copies the blobs of the store's `deferred_indexes`."""
+    """`get_replica_ids` returns the replicas of the newest log."""
 
-    def __init__(self, store: AnyStore, peers: PeerSet) -> None:
-        self._store, self._peers = store, peers
-        # The end of `deferred_indexes` at the last `copy_current_blobs`.
-        self._checked_stop_index = 0
+    def __init__(self, store: AnyStore, peers: PeerSet, get_replica_ids: Callable[[], frozenset[int]]) -> None:
+        self._store, self._peers, self._get_replica_ids = store, peers, get_replica_ids
+        # The blob at which a copy has stopped, and why.
+        self._awaited: tuple[ChainedEntry, bytes] | None = None
+        self._wait_reason = ""
+        # The damaged blobs that no replica can supply.
+        self._lost_digests: set[bytes] = set()
+        self._progressed = Notifier()
 
-    async def copy_current_blobs(self) -> None:
-        """Copy those that a leader needs to continue. The caller holds `store.lock`, and does not vote yet."""
-        store, deferred = self._store, self._store.deferred_indexes
-        if deferred and deferred.stop != self._checked_stop_index:
-            indexes = sorted(set(filter(deferred.__contains__, store.log_format.list_current_indexes(store.state))))
-            for _, group in itertools.groupby(indexes, store.segments.get_start):
-                selected = set(group)
-                records = await store.read_records(min(selected), max(selected) + 1 - min(selected))
-                entries = [record.entry for record in records if record.entry.index in selected]
-                missing = await store.run_read(partial(self._select_absent_blobs, self._list_needed_blobs(entries)))
-                await self._copy_blobs(missing, contextlib.nullcontext())
-                store.damaged_blobs |= missing
-        self._checked_stop_index = deferred.stop
+    @property
+    def problem(self) -> str | None:
+        return None if self._awaited is None else self._wait_reason
 
-    async def run(self, is_caught_up: Callable[[], bool]) -> None:
-        store = self._store
+    @property
+    def is_pending(self) -> bool:
+        """Whether this replica must copy further blobs before it votes."""
+        return self._awaited is not None or bool(self._store.deferred_indexes)
+
+    def count_incomplete_entries(self) -> int:
+        """Count the entries with a blob that this replica lacks, and that another one may have."""
+        entries = [*self._list_repairable_blobs().values(), *(self._awaited or ())[:1]]
+        deferred = self._store.deferred_indexes
+        return len(deferred) + len({entry.index for entry in entries if entry.index not in deferred})
+
+    async def prepare_vote(self) -> None:
+        """Raise while blobs of this replica's own log are deferred. Otherwise only delay the repetition of a copy."""
+        await self._progressed.wait_until(lambda: not self.is_pending, RETRY_INTERVAL_S)
+        if deferred := self._store.deferred_indexes:
+            raise IncompleteCopyError(self.problem or f"the blobs from index={deferred.start} on are being copied")
+
+    def handle_complete_copy(self) -> None:
+        if not self._store.deferred_indexes:
+            self._awaited = None
+
+    async def require_blob_lost(self, entry: ChainedEntry, digest: bytes) -> None:
+        """Raise IncompleteCopyError unless this replica may go on without that blob of `entry`."""
+        if self._store.log_format.is_transient(entry):
+            return
+        holder_ids, _ = await self._find_possible_holders(entry, digest)
+        if holder_ids:
+            self._awaited = entry, digest
+            self._wait_reason = (
+                f"waiting for {format_ids('coordinator', holder_ids)}, which may have the only intact copy of an "
+                f"aggregate or model of log entry {entry.index}"
+            )
+            raise IncompleteCopyError(self._wait_reason)
+
+    async def run(self, correct_headers: Callable[[], Awaitable[None]]) -> None:
+        """A deferred copy also has a peer's states in its segments, which `correct_headers` verifies."""
+        has_correct_headers = False
         while True:
-            await store.changed.wait_until(lambda: bool(store.deferred_indexes))
             try:
-                if is_caught_up():
-                    await self._copy_next_blobs()
-                    continue
+                await self._check_missing_blobs()
+                if self._store.deferred_indexes and self._awaited is None and self._peers.get_live_peers():
+                    if not has_correct_headers:
+                        await correct_headers()
+                        has_correct_headers = True
+                    await self._copy_deferred_blobs()
             except ReplicationError as error:
-                logger.info("cannot copy the blobs from index=%d on yet: %s", store.deferred_indexes.start, error)
+                logger.info("cannot copy the missing blobs yet: %s", error)
+            self._progressed.notify()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _copy_next_blobs(self) -> None:
-        store, indexes = self._store, self._store.deferred_indexes[:MAX_FETCHED_BLOB_COUNT]
-        entries = [record.entry for record in await store.read_records(indexes.start, len(indexes))]
-        missing = self._list_needed_blobs(entries)
-        if not await self._copy_blobs(missing, store.deletion_lock):
-            raise BlobUnavailableError("no coordinator with the whole history answers")
+    def _list_repairable_blobs(self) -> dict[bytes, ChainedEntry]:
+        is_transient = self._store.log_format.is_transient
+        damaged = self._store.damaged_blobs.items()
+        return {digest: entry for digest, entry in damaged if not (digest in self._lost_digests or is_transient(entry))}
+
+    async def _check_missing_blobs(self) -> None:
+        if (awaited := self._awaited) is not None:
+            holder_ids, is_available = await self._find_possible_holders(*awaited)
+            if (is_available or not holder_ids) and self._awaited is awaited:
+                self._awaited = None
+        self._lost_digests &= self._store.damaged_blobs.keys()
+        for digest, entry in self._list_repairable_blobs().items():
+            holder_ids, _ = await self._find_possible_holders(entry, digest)
+            if holder_ids:
+                return
+            self._lost_digests.add(digest)
+
+    async def _find_possible_holders(self, entry: ChainedEntry, digest: bytes) -> tuple[set[int], bool]:
+        """Return the peers that may have a blob that is still needed, and whether one of them has sent it.
+
+        Only a peer's successful read shows that it lacks the blob.
+        """
+        log_format, holder_ids = self._store.log_format, set(self._get_replica_ids() & self._peers.by_id.keys())
+        for peer in self._peers.get_live_peers():
+            with contextlib.suppress(PadsumError):
+                with contextlib.suppress(BlobUnavailableError):
+                    if has_digest(await peer.call(FetchBlob(digest), bytes), digest):
+                        return {peer.replica_id}, True
+                holder_ids.discard(peer.replica_id)
+                indexes = await fetch_pruned_indexes(peer, LogPosition(entry.index, entry.entry_hash))
+                if entry.index < indexes.get(log_format.get_series_id(entry), 0) and not log_format.is_permanent(entry):
+                    return set(), False
+        return holder_ids, False
+
+    async def _copy_deferred_blobs(self) -> None:
+        """Copy all that the live peers have. The stored range shrinks only up to the first blob that is awaited."""
+        store = self._store
+        for first_index in store.deferred_indexes[::MAX_FETCHED_RECORD_COUNT]:
+            count = min(MAX_FETCHED_RECORD_COUNT, store.deferred_indexes.stop - first_index)
+            entries = [record.entry for record in await store.read_records(first_index, count)]
+            missing = await self._find_missing_blobs(entries)
+            # Followers come first, which spares the leader's link.
+            reports = sorted(self._peers.get_reports(), key=lambda report: report.is_leader)
+            for source in self._peers.iterate_sources([report.replica_id for report in reports]):
+                await self._copy_blobs(source, missing)
+            with contextlib.suppress(IncompleteCopyError):
+                if self._awaited is None:
+                    for digest, entry in missing.items():
+                        await self.require_blob_lost(entry, digest)
+                    await self._save_progress(entries, missing, first_index + count)
+
+    async def _save_progress(
+        self, entries: Sequence[ChainedEntry], lost: dict[bytes, ChainedEntry], next_index: int
+    ) -> None:
+        store = self._store
         async with store.lock:
-            deferred = store.deferred_indexes
-            if deferred.start > store.head_state.index:
-                # A shorter log has replaced the one that had those entries.
-                await store.save_progress(deferred_range=(0, 0))
-            elif (
-                entries
-                and deferred.start == indexes.start
-                and await store.has_entry(entries[-1].index, entries[-1].entry_hash)
-            ):
-                store.damaged_blobs |= missing
-                await store.save_progress(deferred_range=(entries[-1].index + 1, deferred.stop))
+            if entries and not await store.has_entry(entries[-1].index, entries[-1].entry_hash):
+                raise ReplicationError(f"another log has replaced the entry with index={entries[-1].index}")
+            store.damaged_blobs |= lost
+            stop_index = store.deferred_indexes.stop
+            await store.save_progress(deferred_range=(next_index, stop_index) if next_index < stop_index else (0, 0))
 
-    def _list_needed_blobs(self, entries: Sequence[ChainedEntry]) -> dict[bytes, ChainedEntry]:
-        return {digest: entry for entry in entries for digest in self._store.get_needed_digests(entry)}
+    async def _find_missing_blobs(self, entries: Sequence[ChainedEntry]) -> dict[bytes, ChainedEntry]:
+        """A crash during a bulk write leaves torn files, so each one is read."""
+        store, missing = self._store, {}
+        for entry in entries:
+            for digest in store.get_needed_digests(entry):
+                with contextlib.suppress(DiskReadError):
+                    if await store.run_read(partial(store.blobs.verify_blob, entry, digest)) is not None:
+                        continue
+                missing[digest] = entry
+        return missing
 
-    def _select_absent_blobs(self, entries: dict[bytes, ChainedEntry]) -> dict[bytes, ChainedEntry]:
-        get_path, is_transient = self._store.blobs.get_path, self._store.log_format.is_transient
-        return {
-            digest: entry
-            for digest, entry in entries.items()
-            if not path_exists(get_path(digest, is_transient=is_transient(entry)))
-        }
-
-    async def _copy_blobs(
-        self, missing: dict[bytes, ChainedEntry], lock: contextlib.AbstractAsyncContextManager[None]
-    ) -> bool:
-        """Remove from `missing` what is stored. Return whether a peer with the whole history lacks the rest too."""
-        peers = self._peers
-        heartbeats = [peers.heartbeats[peer.replica_id] for peer in peers.get_live_peers()]
-        # Followers come first, which spares the leader's link.
-        heartbeats.sort(key=lambda item: item.report.is_leader)
-        has_answer = False
-        for is_whole in (True, False):
-            replica_ids = [item.report.replica_id for item in heartbeats if has_whole_history(item) == is_whole]
-            for source in peers.iterate_sources(replica_ids):
-                has_answer |= await self._copy_from_source(source, missing, lock) and is_whole
-        return has_answer or not missing
-
-    async def _copy_from_source(
-        self, source: Source, missing: dict[bytes, ChainedEntry], lock: contextlib.AbstractAsyncContextManager[None]
-    ) -> bool:
-        """Return whether `source` has answered for each blob."""
+    async def _copy_blobs(self, source: Source, missing: dict[bytes, ChainedEntry]) -> None:
+        """Store what `source` has, and remove it from `missing`."""
         store, digests = self._store, list(missing)
         while digests:
             store.require_space(missing[digests[0]].index)
             try:
-                contents = await source.call(FetchBlobs(digests[:MAX_FETCHED_BLOB_COUNT]), list[bytes | None])
+                contents = await source.call(FetchBlobs(digests), list[bytes | None])
             except PadsumError:
-                return False
+                return
             pairs = zip(digests, contents, strict=False)
             blobs = {digest: data for digest, data in pairs if data is not None and has_digest(data, digest)}
-            async with lock:
+            async with store.lock:
                 # A prune may have released them meanwhile, and would not delete them again.
                 items = [(missing.pop(digest), digest, data) for digest, data in blobs.items()]
                 if items := [item for item in items if store.get_needed_digests(item[0])]:
                     await store.write_blobs(items)
             del digests[: max(len(contents), 1)]
-        return True

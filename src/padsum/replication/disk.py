@@ -38,8 +38,6 @@ class Disk:
     # None stands for the count of the stored format, `segments.SEGMENT_ENTRY_COUNT`.
     segment_entry_count: int | None = None
     cached_record_count: int = 64
-    # A replica that lacks this many entries copies whole segments, and their blobs after it votes.
-    min_deferred_entry_count: int = 8192
     probe_bytes: int = 2**20
 
     def read_uncached(self, path: Path) -> bytes:

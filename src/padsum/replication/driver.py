@@ -15,10 +15,10 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import ConfigError, PadsumError
 from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
-from padsum.replication.backfill import Backfill, copy_segments, find_deferrable_index
+from padsum.replication.backfill import Backfill
 from padsum.replication.comparison import LogComparer
 from padsum.replication.environment import Environment
-from padsum.replication.errors import BlobUnavailableError, ReplicationError
+from padsum.replication.errors import BlobUnavailableError, IncompleteCopyError, ReplicationError
 from padsum.replication.etcd.log import TransactionRunner, acquire_term, advance_head
 from padsum.replication.etcd.membership import EtcdMembership
 from padsum.replication.etcd.transactions import TransactionRouter
@@ -75,7 +75,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._reader = HedgedReader(self._store, self._peers)
         self._stager = BlobStager(self._store, self._peers, self._advance_machine)
-        self._backfill = Backfill(self._store, self._peers)
+        self._backfill = Backfill(self._store, self._peers, lambda: self._machine.view.replica_ids)
         self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
@@ -175,6 +175,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
             and comparer.witnessed.position.index > lineage.last_model_entry.position.index
         ):
             lineage = replace(lineage, last_model_entry=comparer.witnessed)
+        if machine.view.own.generation is None:
+            lineage = replace(lineage, is_blocked=self._backfill.is_pending)
         count_sets = {self._get_replica_counts(snapshot.state) for snapshot in store.snapshots}
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
@@ -205,8 +207,9 @@ class Driver(ABC, Generic[EntryT, StateT]):
             peers.failure_timeout_s,
             comparer.held_positions,
             peers.coordinators.count,
-            self._get_target_count(),
+            target_count := self._get_target_count(),
             self._count_awaited_witnesses(),
+            frozenset() if count_sets == {(target_count,)} else self._list_incomplete_ids(),
         )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)
@@ -216,6 +219,17 @@ class Driver(ABC, Generic[EntryT, StateT]):
             self._poll_machine()
             return
         self._broadcast_changes()
+
+    def _list_incomplete_ids(self) -> frozenset[int]:
+        """Return the replicas that lack a blob which another one may have."""
+        peer_ids = [key for key, heartbeat in self._peers.heartbeats.items() if heartbeat.status.deferred_entry_count]
+        own_ids = [self._config.coordinator_id] if self._backfill.count_incomplete_entries() else []
+        return frozenset(peer_ids + own_ids)
+
+    def _handle_replaced_log(self) -> None:
+        self._comparer.reset_answers()
+        self._machine.handle_replaced_log()
+        self._advance_machine()
 
     def _execute_effect(self, effect: effects.Effect) -> None:
         match effect:
@@ -287,24 +301,13 @@ class Driver(ABC, Generic[EntryT, StateT]):
         spare_ids = [item.replica_id for item in followers if item.is_voter and not item.local.degradation]
         other_ids = [report.replica_id for report in view.reports if operation.source_ids and report is not view.own]
         source_ids = dict.fromkeys([*spare_ids, *operation.source_ids, *other_ids])
-        partial_ids = {key for key, item in self._peers.heartbeats.items() if item.status.deferred_entry_count}
+        partial_ids = self._list_incomplete_ids()
         return sorted(source_ids, key=lambda key: (not self._peers.by_id[key].is_answering, key in partial_ids))
 
-    async def _copy_old_segments(self, operation: effects.WriteLog) -> None:
-        """Shorten a long copy of a leader's log. `copy_log` takes over wherever this ends."""
-        store, peers, view = self._store, self._peers, self._machine.view
-        min_index = store.head_state.index + self._environment.disk.min_deferred_entry_count
-        if operation.parent.index < min_index or (leader := self._machine.find_leader(view.reports)) is None:
-            return
-        heartbeats = [peers.heartbeats[peer.replica_id] for peer in peers.get_live_peers()]
-        last_index = min(find_deferrable_index(heartbeats, leader, view.majority), operation.parent.index - 1)
-        if last_index >= min_index and leader.replica_id in operation.source_ids:
-            for source in peers.iterate_sources(self._list_source_ids(operation)):
-                try:
-                    await copy_segments(store, source, last_index, operation.parent, peers.fetch_blob)
-                    return
-                except PadsumError as error:
-                    logger.info("cannot copy whole segments after index=%d: %s", store.head_state.index, error)
+    async def _check_missing_blob(self, operation: effects.WriteLog, entry: EntryT, digest: bytes) -> None:
+        """`find_incomplete_index` decides about the unconfirmed entries of a generation's base."""
+        if not operation.is_loss_accepted and (operation.commit_index is None or entry.index <= operation.commit_index):
+            await self._backfill.require_blob_lost(entry, digest)
 
     def _is_log_given_up(self, operation: effects.WriteLog) -> bool:
         """Return whether this replica is joining a log that covers its work by a forced recovery."""
@@ -316,20 +319,24 @@ class Driver(ABC, Generic[EntryT, StateT]):
     async def _write_log(self, operation: effects.WriteLog) -> None:
         store, parent = self._store, operation.parent
         error: PadsumError = ReplicationError(f"no reachable coordinator has the log up to index={parent.index}")
+        find_blob, check_missing_blob = self._peers.fetch_blob, partial(self._check_missing_blob, operation)
+        if self._machine.view.own.generation is None and not operation.is_loss_accepted:
+            await self._backfill.prepare_vote()
         async with store.lock:
             await self._restore_cut_entries()
             if store.damaged_segments and self._is_log_given_up(operation):
                 # No peer can repair a segment of that log.
                 await store.discard_damaged_end()
-            await self._copy_old_segments(operation)
             for source in self._peers.iterate_sources(self._list_source_ids(operation)):
                 try:
-                    await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
+                    await copy_log(store, source, parent.index, parent.entry_hash, find_blob, check_missing_blob)
+                except IncompleteCopyError:
+                    raise
                 except PadsumError as copy_error:
                     error = copy_error
             if not await store.has_entry(parent.index, parent.entry_hash):
                 raise error
-            await self._backfill.copy_current_blobs()
+            self._backfill.handle_complete_copy()
             if store.progress.promised_generation < operation.generation:
                 await store.save_progress(promised_generation=operation.generation)
             if operation.records:
@@ -338,7 +345,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             else:
                 await store.truncate_log(parent.index)
             if operation.commit_index is not None and (
-                index := await find_incomplete_index(store, operation.commit_index, self._peers.fetch_blob)
+                index := await find_incomplete_index(store, operation.commit_index, find_blob)
             ):
                 raise BlobUnavailableError(f"no reachable coordinator has the blobs of the unconfirmed entry {index}")
 
@@ -368,9 +375,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         finally:
             if store.head_state.index != last_index:
                 logger.warning("a peer has supplied the damaged entries after index=%d", last_index)
-                self._comparer.reset_answers()
-                self._machine.handle_replaced_log()
-                self._advance_machine()
+                self._handle_replaced_log()
         if store.head_state.index != last_index:
             raise ReplicationError(f"the log now extends past index={last_index}")
 
@@ -381,7 +386,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             self._machine.handle_success(operation.slot, task.result())
         elif isinstance(error, PadsumError):
             logger.log(logging.DEBUG if task.cancelled() else logging.INFO, "%s: %s", type(operation).__name__, error)
-            self._machine.handle_failure(operation.slot, str(error))
+            self._machine.handle_failure(operation.slot, str(error), lacks_blobs=isinstance(error, IncompleteCopyError))
         elif not self._failure.done():
             self._failure.set_exception(error)
         self._advance_machine()
@@ -439,11 +444,11 @@ class Driver(ABC, Generic[EntryT, StateT]):
             etcd_size_bytes=etcd.status.database_size_bytes if etcd.status else 0,
             etcd_version=etcd.version,
             damaged_file_count=damaged_blob_count + len(store.damaged_segments),
-            deferred_entry_count=len(store.deferred_indexes),
+            deferred_entry_count=self._backfill.count_incomplete_entries(),
             incarnation=own.incarnation[0],
             duplicated_ids=self._peers.list_duplicated_ids(),
             undialable_ids=tuple(peer.replica_id for peer in self._peers.get_live_peers() if not peer.is_answering),
-            problem=store.write_error or store.read_error or etcd.failure,
+            problem=store.write_error or store.read_error or self._backfill.problem or etcd.failure,
             health=self._measure_health(),
             faults=tuple(self._faults.faults.values()),
         )

@@ -24,8 +24,12 @@ class EntryWithdrawnError(StorageUnavailableError):
     """Some disks may hold the entry, so a later generation can commit it until this term has committed another one."""
 
 
-class BlobUnavailableError(ReplicationError):
+class BlobUnavailableError(ReplicationError, RemoteError):
     """No reachable replica has an intact copy of a blob."""
+
+
+class IncompleteCopyError(ReplicationError):
+    """This replica lacks a blob that another one may have, and must not vote without it."""
 
 
 class DiskWriteError(ReplicationError):

@@ -9,7 +9,6 @@ from padsum.compatibility import Extensible
 from padsum.replication.records import Ballot, EntryT, LogPosition, LogRecord
 
 MAX_FETCHED_RECORD_COUNT = 512
-MAX_FETCHED_SEGMENT_COUNT = 64
 MAX_FETCHED_BLOB_COUNT = 8192
 # A batch of records ends with the one that takes its blobs past this size.
 BATCH_BLOB_BYTES = 16 * 2**20
@@ -92,7 +91,8 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     saved_id: int = 0
     # The latest entry that a witness holds and the log lacks. A leader commits no work meanwhile.
     missing: EntrySummary | None = None
-    # Its application cannot continue from the log for another reason, which a forced recovery removes.
+    # It cannot continue from the log for another reason, which a forced recovery removes. Within a generation that is
+    # a reason of the application. Outside one, it lacks blobs that it must copy before it votes.
     is_blocked: bool = False
     # The generation whose log the application takes for the current one, or 0.
     verified_generation: int = 0
@@ -212,6 +212,10 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.is_leader and lineage.missing is None and not (lineage.is_blocked or self.lacks_voters)
 
     @property
+    def lacks_blobs(self) -> bool:
+        return self.generation is None and self.local.lineage.is_blocked
+
+    @property
     def admission_key(self) -> tuple[Incarnation, LogPosition]:
         return self.incarnation, self.local.lineage.last_model_entry.position
 
@@ -273,10 +277,10 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     etcd_size_bytes: int = 0
     etcd_version: str = ""
     damaged_file_count: int = 0
-    # The old entries whose blobs it has yet to copy.
+    # The entries with a blob that it lacks, and that another replica may have.
     deferred_entry_count: int = 0
     incarnation: str = ""
-    # Why its disk or its etcd member fails.
+    # Why its disk, its copy of the log or its etcd member fails.
     problem: str | None = None
     health: ReplicaHealthReport = ReplicaHealthReport()
     # The most harmful comes first.
@@ -361,15 +365,7 @@ class FetchSegment(Request, frozen=True):
     first_index: Index
 
 
-class FetchSegments(Request, frozen=True):
-    """The receiver refuses unless its log contains `target`, and it has committed the entries of all those segments."""
-
-    first_index: Index
-    count: Annotated[int, Meta(ge=1, le=MAX_FETCHED_SEGMENT_COUNT)]
-    target: LogPosition
-
-
-FetchRequest = FetchRecords | FetchBlob | FetchBlobs | FetchSegment | FetchSegments
+FetchRequest = FetchRecords | FetchBlob | FetchBlobs | FetchSegment
 
 
 class AddEtcdLearner(Request, frozen=True):

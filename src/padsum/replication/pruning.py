@@ -193,7 +193,7 @@ class _Deletion:
                 digests.difference_update(*map(log_format.get_blob_digests, chain))
         digests.difference_update(self._archive_entries, await store.list_replaced_digests())
         while digests:
-            async with store.deletion_lock, store.lock:
+            async with store.lock:
                 await self._require_prune([self._last_position])
                 await keep_later_blobs()
                 deleted = [digests.pop() for _ in range(min(len(digests), DELETE_BATCH_COUNT))]

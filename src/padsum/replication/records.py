@@ -62,9 +62,6 @@ class LogFormat(Protocol[EntryT, StateT]):
     def get_checkpoint_index(self, state: StateT, series_id: str) -> int:
         """Return the last checkpoint of a series that can get further entries, or else 0."""
 
-    def list_current_indexes(self, state: StateT) -> Sequence[int]:
-        """Return the entries whose blobs a leader needs to continue from `state`."""
-
     def get_result_digest(self, entry: EntryT) -> bytes | None:
         """Return the digest of the result that follows from `entry` and the last checkpoint, if it changes that."""
 

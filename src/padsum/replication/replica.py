@@ -112,13 +112,15 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(self._comparer.run())
                     tasks.create_task(self._watch_health())
                     tasks.create_task(self._reinstate_witnessed_entries())
-                    tasks.create_task(self._backfill.run(lambda: self.is_caught_up))
+                    tasks.create_task(
+                        self._backfill.run(partial(scrubber.correct_headers, store, self._handle_replaced_log))
+                    )
                     tasks.create_task(run_pruning(store, self._peers))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s
                     tasks.create_task(scrubber.watch_disk(store, lambda: self.is_caught_up, interval_s))
                     await self._polled.wait_until(lambda: self.is_caught_up or self._failure.done())
-                    tasks.create_task(scrubber.scrub_files(store))
+                    tasks.create_task(scrubber.scrub_files(store, self._handle_replaced_log))
                     await self._failure
         finally:
             self._is_running = False
@@ -284,9 +286,7 @@ class Replica(Driver[EntryT, StateT]):
                 store.commit_position(position)
             finally:
                 # Meanwhile this replica may have made a promise, or been admitted, with the former log.
-                self._comparer.reset_answers()
-                self._machine.handle_replaced_log()
-                self._advance_machine()
+                self._handle_replaced_log()
 
     def _is_commit_expected(self) -> bool:
         """Return whether the application of this leader has work in progress."""

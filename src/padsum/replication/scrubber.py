@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import AsyncIterator, Callable
@@ -37,11 +38,18 @@ async def _read_segment_end(store: AnyStore, first_index: int) -> tuple[int, byt
 
 async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int]:
     """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
+
+    def verify_files(last_index: int, last_hash: bytes, has_successor: bool) -> bool:
+        """Return whether the next segment starts with a wrong state."""
+        end = store.segments.verify_segment(first_index, last_index, last_hash)
+        return has_successor and last_index % store.segments.entry_count == 0 and store.segments.is_header_wrong(end)
+
     with contextlib.suppress(StoreReadError):
         last_index, last_hash = await _read_segment_end(store, first_index)
-        await store.run_read(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
+        if await store.run_read(partial(verify_files, last_index, last_hash, last_index < store.head_state.index)):
+            store.has_wrong_header = True
         async for entry in store.iterate_entries(first_index, last_index + 1):
-            for digest in () if entry.index in store.deferred_indexes else store.get_needed_digests(entry):
+            for digest in store.get_needed_digests(entry):
                 with contextlib.suppress(DiskReadError):
                     if (size_bytes := await store.verify_blob(entry, digest)) is not None:
                         yield size_bytes
@@ -52,8 +60,18 @@ def list_segments(store: AnyStore) -> range:
     return range(store.segments.get_start(store.head_state.index), 0, -store.segments.entry_count)
 
 
-async def scrub_files(store: AnyStore) -> None:
-    """Verify all files in repeated passes."""
+async def correct_headers(store: AnyStore, on_reload: Callable[[], None]) -> None:
+    """Derive each segment's state from the previous segment. Only the order from the first on shows which is wrong."""
+    for first_index in itertools.count(1, store.segments.entry_count):
+        async with store.lock:
+            if first_index > store.head_state.index:
+                return
+            if await store.correct_header(first_index):
+                on_reload()
+
+
+async def scrub_files(store: AnyStore, on_reload: Callable[[], None]) -> None:
+    """Verify all files in repeated passes. `on_reload` follows a correction of the store's state."""
     with contextlib.suppress(ReplicationError):
         for directory in await store.run_read(store.blobs.list_directories):
             async with store.lock:
@@ -66,6 +84,10 @@ async def scrub_files(store: AnyStore) -> None:
             async for size_bytes in verify_segment(store, first_index):
                 total_bytes += size_bytes
                 await asyncio.sleep(size_bytes / PEAK_BYTES_PER_S)
+            if store.has_wrong_header:
+                store.has_wrong_header = False
+                with contextlib.suppress(ReplicationError):
+                    await correct_headers(store, on_reload)
         await asyncio.sleep(max(total_bytes / AVERAGE_BYTES_PER_S, MIN_PASS_INTERVAL_S))
 
 

@@ -6,7 +6,6 @@ DamagedLogError follows only from successful reads. A failed one raises FileRead
 """
 
 import contextlib
-import hashlib
 import itertools
 import struct
 import zlib
@@ -19,7 +18,7 @@ import msgspec
 from padsum.errors import PadsumError, check_format_version
 from padsum.replication.correction import correct_payload
 from padsum.replication.disk import Disk
-from padsum.replication.errors import DamagedLogError, FormatVersionError, ReplicationError
+from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.records import (
     EntryT,
     LogFormat,
@@ -29,7 +28,7 @@ from padsum.replication.records import (
     bind_entry_type,
     get_segment_name,
 )
-from padsum.storage import list_directory, read_if_exists, remove_temporary_files
+from padsum.storage import FileReadError, list_directory, read_if_exists, remove_temporary_files
 
 # Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
 FORMAT_VERSION = 4
@@ -49,27 +48,6 @@ class SegmentHeader(Versioned, frozen=True):
 
 class _Voters(msgspec.Struct):
     excluded_ids: tuple[int, ...] = ()
-
-
-class _ChainEnd(msgspec.Struct):
-    index: int = 0
-    head_hash: bytes = b""
-
-
-class _ChainHeader(Versioned, frozen=True):
-    state: _ChainEnd
-
-
-class _ChainLink(msgspec.Struct, gc=False):
-    previous_hash: bytes
-
-
-class _EncodedRecord(msgspec.Struct, gc=False):
-    entry: msgspec.Raw
-
-
-_decode_link = msgspec.msgpack.Decoder(_ChainLink).decode
-_decode_encoded_record = msgspec.msgpack.Decoder(_EncodedRecord).decode
 
 
 def encode_frame(value: object) -> bytes:
@@ -107,13 +85,10 @@ def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) ->
     """Return the intact payloads of a file that starts with a Versioned one. An absent file has none."""
     payloads = split_frames(read_if_exists(path, read_file) or b"")
     if payloads:
-        _check_version(path, msgspec.msgpack.decode(payloads[0], type=Versioned))
+        version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
+        if version not in (1, 2, 3):
+            check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
     return payloads
-
-
-def _check_version(path: Path, header: Versioned) -> None:
-    if header.format_version not in (1, 2, 3):
-        check_format_version(path, header.format_version, FORMAT_VERSION, FormatVersionError)
 
 
 def _get_size(payloads: Sequence[memoryview]) -> int:
@@ -217,51 +192,26 @@ class SegmentFiles(Generic[EntryT, StateT]):
             offset += len(data)
         self._end = records[-1].entry.index, offset
 
-    def scan_copy(self, first_index: int, data: bytes) -> tuple[bytes, bytes]:
-        """Verify the checksums and the hash chain of a peer's full segment. Return the hashes before and after it.
-
-        This decodes neither the state nor a body, and reads no file.
-        """
-        payloads = split_frames(data)
-        if len(payloads) == self.entry_count + 1 and _get_size(payloads) == len(data):
-            with contextlib.suppress(msgspec.DecodeError):
-                header = msgspec.msgpack.decode(payloads[0], type=_ChainHeader)
-                _check_version(self.get_path(first_index), header)
-                start = header.state
-                entries = [_decode_encoded_record(payload).entry for payload in payloads[1:]]
-                hashes = [start.head_hash, *[hashlib.sha256(entry).digest() for entry in entries]]
-                if start.index + 1 == first_index and hashes[:-1] == [_decode_link(x).previous_hash for x in entries]:
-                    return hashes[0], hashes[-1]
-        raise ReplicationError(f"the source has sent a damaged segment with first_index={first_index}")
-
-    def append_copies(
-        self, contents: Sequence[bytes], next_data: bytes
-    ) -> tuple[LogSnapshot[StateT], LogRecord[EntryT]]:
-        """Durably add scanned segments after a write that has filled one. Return their last state and record.
-
-        That state is the header of the following segment, `next_data`.
-        """
-        end, self._end = self._end, None
-        if end is None or end[0] % self.entry_count:
-            raise ReplicationError(f"the last write to {self.directory} has not ended a segment")
-        first_indexes = range(end[0] + 1, end[0] + 1 + len(contents) * self.entry_count, self.entry_count)
-        try:
-            snapshot = self._decode_header(split_frames(next_data)[0])
-            record = self.decode_record(split_frames(contents[-1])[-1])
-        except msgspec.DecodeError as error:
-            raise ReplicationError(
-                f"the source's log is malformed at index={first_indexes.stop - 1}: {error}"
-            ) from None
-        # In this order and one at a time, so that a crash leaves no gap.
-        for first_index, data in zip(first_indexes, contents, strict=True):
-            self._disk.write_durably(self.get_path(first_index), data)
-        self._end = snapshot.state.index, len(contents[-1])
-        return snapshot, record
-
-    def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
-        """Raise DamagedLogError unless the hash chain on the device leads to `last_hash` at `last_index`."""
+    def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> LogSnapshot[StateT]:
+        """Return the state at `last_index`. Raise DamagedLogError unless the device's chain leads to `last_hash`."""
         payloads = read_frames(self.get_path(first_index), self._disk.read_uncached)
-        self._verify_payloads(first_index, payloads[: last_index + 2 - first_index], last_hash)
+        return self._verify_payloads(first_index, payloads[: last_index + 2 - first_index], last_hash)
+
+    def is_header_wrong(self, parent: LogSnapshot[StateT]) -> bool:
+        """Return whether the segment that follows `parent` starts with another state. No hash covers that state."""
+        return self._is_other_state(self._read_segment(parent.state.index + 1, 0)[0], parent)
+
+    def derive_content(self, first_index: int) -> bytes | None:
+        """Return a segment with the state that follows from the previous one, or None if it has that state."""
+        if not self.is_header_wrong(parent := self.read_state(first_index - 1)):
+            return None
+        if not (payloads := split_frames(data := self.read_content(first_index))):
+            raise DamagedLogError(first_index)
+        return _encode_header(parent) + data[_get_size(payloads[:1]) :]
+
+    def replace_content(self, first_index: int, data: bytes) -> None:
+        self._end = None
+        self._disk.write_durably(self.get_path(first_index), data)
 
     def merge_copies(self, first_index: int, copies: Sequence[bytes]) -> bytes:
         """Return the frames of a segment that are intact in one of `copies`, or correctable, up to the first other one.
@@ -306,12 +256,18 @@ class SegmentFiles(Generic[EntryT, StateT]):
         return False
 
     def replace_segment(self, first_index: int, last_index: int, last_hash: bytes, data: bytes) -> None:
-        """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log."""
+        """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log.
+
+        Its state counts only while the previous segment cannot be read. The scrubber compares it later.
+        """
         payloads = split_frames(data)[: last_index + 2 - first_index]
+        with contextlib.suppress(DamagedLogError, FileReadError):
+            if payloads and self._is_other_state(payloads[0], parent := self.read_state(first_index - 1)):
+                payloads[0] = split_frames(_encode_header(parent))[0]
         self._verify_payloads(first_index, payloads, last_hash)
         end, self._end, size_bytes = self._end, None, _get_size(payloads)
         self._disk.create_directory(self.directory)
-        self._disk.write_durably(self.get_path(first_index), data[:size_bytes])
+        self._disk.write_durably(self.get_path(first_index), b"".join(map(_add_frame_header, payloads)))
         # The next append needs no read to find its offset.
         if end is not None and end[0] >= last_index:
             self._end = (last_index, size_bytes) if end[0] == last_index else end
@@ -367,9 +323,21 @@ class SegmentFiles(Generic[EntryT, StateT]):
                 return _encode_header(self._replay_segment(start, payloads))
         return None
 
-    def _verify_payloads(self, first_index: int, payloads: Sequence[memoryview], last_hash: bytes) -> None:
-        if not payloads or self._replay_segment(first_index, payloads).state.head_hash != last_hash:
+    def _verify_payloads(
+        self, first_index: int, payloads: Sequence[memoryview], last_hash: bytes
+    ) -> LogSnapshot[StateT]:
+        if not payloads or (snapshot := self._replay_segment(first_index, payloads)).state.head_hash != last_hash:
             raise DamagedLogError(first_index)
+        return snapshot
+
+    def _is_other_state(self, payload: memoryview, parent: LogSnapshot[StateT]) -> bool:
+        """Only a header at the position of `parent` is compared. One of an earlier format has fewer fields."""
+        with contextlib.suppress(msgspec.DecodeError):
+            if msgspec.msgpack.decode(payload, type=Versioned).format_version == FORMAT_VERSION:
+                stored, (derived,) = self._decode_header(payload), split_frames(_encode_header(parent))
+                is_equal = payload == derived or stored == self._decode_header(derived)
+                return stored.position == parent.position and not is_equal
+        return False
 
     def _remove_segments_after(self, index: int) -> None:
         for first_index in reversed(self._list_segments()):
@@ -400,5 +368,6 @@ class SegmentFiles(Generic[EntryT, StateT]):
 
 
 def _encode_header(snapshot: LogSnapshot[Any]) -> bytes:
-    state = msgspec.structs.asdict(snapshot.state) | {"excluded_ids": snapshot.excluded_ids}
+    fields = msgspec.structs.asdict(snapshot.state) | {"excluded_ids": snapshot.excluded_ids}
+    state = {name: value for name, value in fields.items() if value is not msgspec.UNSET}
     return encode_frame(SegmentHeader(FORMAT_VERSION, msgspec.Raw(msgspec.msgpack.encode(state))))

@@ -70,7 +70,7 @@ class Progress(Versioned, frozen=True):
 
     By series, the blobs before `released_indexes` are released, and those before `deleted_indexes` are deleted.
     A series that the latter lacks starts after `scanned_index`. `checkpoint` is the highest released index.
-    The blobs of the entries in `range(*deferred_range)` have yet to be copied.
+    Release 0.5.0 has copied the entries in `range(*deferred_range)`, and not yet their blobs.
     """
 
     promised_generation: int = 0
@@ -107,8 +107,6 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.segments = SegmentFiles(directory / "log", log_format, disk)
         self.blobs = BlobFiles(directory, log_format.is_transient, disk)
         self.lock = asyncio.Lock()
-        # Held, before `lock`, while a prune deletes blobs, and instead of `lock` while deferred ones are written.
-        self.deletion_lock = asyncio.Lock()
         self.changed = ConditionNotifier()
         self.snapshots = [LogSnapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
@@ -133,6 +131,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
+        # The state in a segment's header differs from the result of the previous segment.
+        self.has_wrong_header = False
         # The files whose last read has failed, until the scrubber reads or replaces them. Their content is unknown.
         self.unreadable_files: dict[Path, str] = {}
         # By index, the hashes at which the scrubber has found that damaged segments must end.
@@ -403,21 +403,18 @@ class ReplicaStore(Generic[EntryT, StateT]):
             await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
 
-    async def append_segments(self, contents: Sequence[bytes], next_data: bytes) -> None:
-        """Durably add a peer's committed segments without their blobs, as `SegmentFiles.append_copies` does."""
-        first_index, deferred = self.head_state.index + 1, self.deferred_indexes
-        stop_index = first_index + len(contents) * self.segments.entry_count
-        await self.save_progress(deferred_range=(min([first_index, *deferred[:1]]), stop_index))
-        ends: list[tuple[LogSnapshot[StateT], LogRecord[EntryT]]] = []
-        try:
-            await self.run_write(
-                lambda: ends.append(self.segments.append_copies(contents, next_data)), sum(map(len, contents))
-            )
-        finally:
-            # A completed write extends the log even if the caller is cancelled.
-            for snapshot, record in ends:
-                self.snapshots, self._records = [snapshot], {record.entry.index: record}
-                self.changed.notify()
+    async def correct_header(self, first_index: int) -> bool:
+        """Give a segment the state that follows from the previous one. The caller holds `lock`.
+
+        Return whether the state in memory came from the former header, and has been loaded again.
+        """
+        if (data := await self.run_read(partial(self.segments.derive_content, first_index))) is None:
+            return False
+        logger.error("correcting the state in the log segment with first_index=%d", first_index)
+        await self.run_write(partial(self.segments.replace_content, first_index, data))
+        if is_loaded := first_index >= self.segments.get_start(self.state.index):
+            await self._load_log()
+        return is_loaded
 
     async def stage_blobs(self, draft: EntryT, blobs: Sequence[bytes]) -> None:
         """Verify and durably store the blobs of a later entry with the body of `draft`. This needs no `lock`."""

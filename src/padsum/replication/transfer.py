@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from typing import Any, Protocol, TypeVar
 
 from msgspec import Raw
@@ -18,7 +18,6 @@ from padsum.replication.messages import (
     FetchBlobs,
     FetchRecords,
     FetchRequest,
-    FetchSegments,
     RecordBatch,
 )
 from padsum.replication.records import LogPosition, LogRecord, bind_entry_type
@@ -29,7 +28,7 @@ from padsum.storage import FileReadError
 PREFETCHED_BATCH_COUNT = 4
 
 Reply = TypeVar("Reply")
-Item = TypeVar("Item")
+MissingBlobCheck = Callable[[Any, bytes], Awaitable[None]]
 
 
 class Source(Protocol):
@@ -39,8 +38,6 @@ class Source(Protocol):
 async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
     if isinstance(request, FetchRecords):
         return await read_batch(store, request)
-    if isinstance(request, FetchSegments):
-        return await _read_segments(store, request)
     if isinstance(request, FetchBlobs):
         groups = await _read_blob_groups(store, [[digest] for digest in request.digests])
         return [data for group in groups for data in group.values()]
@@ -54,7 +51,8 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
 
 
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
-    await _require_entry(store, request.target)
+    if not await store.has_entry(request.target.index, request.target.entry_hash):
+        raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
     indexes = store.state.pruned_indexes
     prunes = max(indexes.values(), default=0), indexes if request.with_pruned_indexes else {}
     records = await store.read_records(request.first_index, request.count)
@@ -87,38 +85,18 @@ async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) 
             read_errors.append(error)
             return None
 
-    blobs = ({digest: read_blob(digest) for digest in digests} for digests in groups)
-    result = await store.run_read(lambda: _take_batch(blobs, lambda item: sum(map(len, filter(None, item.values())))))
+    def read_groups() -> list[dict[bytes, bytes | None]]:
+        batch, size_bytes = [], 0
+        for digests in groups:
+            batch.append({digest: read_blob(digest) for digest in digests})
+            if (size_bytes := size_bytes + sum(map(len, filter(None, batch[-1].values())))) >= BATCH_BLOB_BYTES:
+                break
+        return batch
+
+    result = await store.run_read(read_groups)
     for error in read_errors:
         store.record_read_error(error)
     return result
-
-
-async def _read_segments(store: AnyStore, request: FetchSegments) -> list[bytes]:
-    await _require_entry(store, request.target)
-    entry_count = store.segments.entry_count
-    first_indexes = range(request.first_index, request.first_index + request.count * entry_count, entry_count)
-    if first_indexes.stop - 1 > store.state.index:
-        raise ReplicationError(f"the source has not committed the entry with index={first_indexes.stop - 1}")
-    contents = await store.run_read(lambda: _take_batch(map(store.segments.read_content, first_indexes), len))
-    # Another log may have replaced this one during the read.
-    await _require_entry(store, request.target)
-    return contents
-
-
-def _take_batch(items: Iterable[Item], get_size: Callable[[Item], int]) -> list[Item]:
-    """Return the items up to the one that takes their size past BATCH_BLOB_BYTES."""
-    batch, size_bytes = [], 0
-    for item in items:
-        batch.append(item)
-        if (size_bytes := size_bytes + get_size(item)) >= BATCH_BLOB_BYTES:
-            break
-    return batch
-
-
-async def _require_entry(store: AnyStore, position: LogPosition) -> None:
-    if not await store.has_entry(position.index, position.entry_hash):
-        raise ReplicationError(f"the source lacks the requested entry with index={position.index}")
 
 
 async def fetch_blob(sources: Iterable[Source], digest: bytes) -> bytes | None:
@@ -154,10 +132,12 @@ async def copy_log(
     index: int,
     entry_hash: bytes,
     find_blob: Callable[[bytes], Awaitable[bytes | None]],
+    check_missing_blob: MissingBlobCheck | None = None,
 ) -> None:
     """Make `store` hold the entries of `source` up to `index`, with their blobs. The caller holds `store.lock`.
 
-    Entries that conflict with them are replaced. A blob that `find_blob` cannot supply either is left to the scrubber.
+    Entries that conflict with them are replaced. A blob that `find_blob` cannot supply either is left to the scrubber,
+    unless `check_missing_blob` raises for its entry and digest. That entry is then not stored.
     """
     copied_index, backoff_count, target = min(store.head_state.index, index - 1), 1, LogPosition(index, entry_hash)
     while not await store.has_entry(index, entry_hash):
@@ -166,7 +146,7 @@ async def copy_log(
                 if not await store.has_entry(copied_index, batch.records[0].entry.previous_hash):
                     copied_index, backoff_count = max(copied_index - backoff_count, 0), 2 * backoff_count
                     break
-                await _append_batch(store, batch, find_blob)
+                await _append_batch(store, batch, find_blob, check_missing_blob)
                 copied_index = batch.records[-1].entry.index
             else:
                 if not await store.has_entry(index, entry_hash):
@@ -174,70 +154,61 @@ async def copy_log(
 
 
 async def _append_batch(
-    store: AnyStore, batch: RecordBatch[Any], find_blob: Callable[[bytes], Awaitable[bytes | None]]
+    store: AnyStore,
+    batch: RecordBatch[Any],
+    find_blob: Callable[[bytes], Awaitable[bytes | None]],
+    check_missing_blob: MissingBlobCheck | None,
 ) -> None:
     for digest in batch.missing_digests:
         store.require_space(batch.records[-1].entry.index)
         if (data := await find_blob(digest)) is not None:
             batch.blobs[digest] = data
+    missing_digests = set(batch.missing_digests) - batch.blobs.keys()
+    missing = [
+        (item.entry, key) for item in batch.records for key in store.list_blob_digests([item]) if key in missing_digests
+    ]
+    if check_missing_blob is not None:
+        for entry, digest in missing:
+            await check_missing_blob(entry, digest)
     await store.append_records(batch.records, batch.blobs)
     # Pruned entries are committed. As unconfirmed ones without blobs, a recovery would drop them after its listing.
     store.mark_committed(min(batch.last_pruned_index, batch.records[-1].entry.index))
-    for record in batch.records if batch.missing_digests else ():
-        for digest in store.get_needed_digests(record.entry):
-            if digest in batch.missing_digests and digest not in batch.blobs:
-                store.damaged_blobs[digest] = record.entry
+    store.damaged_blobs |= {digest: entry for entry, digest in missing if store.get_needed_digests(entry)}
 
 
-def _prefetch_batches(
+async def _prefetch_batches(
     store: AnyStore, source: Source, first_index: int, target: LogPosition
 ) -> AsyncGenerator[RecordBatch[Any], None]:
-    """Yield the records from `first_index` to `target`, in order."""
+    """Yield the records from `first_index` to `target`, in order. The next ones travel while the caller writes."""
 
-    def fetch_batch(indexes: range) -> Coroutine[Any, Any, RecordBatch[Any]]:
+    def start_fetch(indexes: range) -> tuple[range, asyncio.Task[RecordBatch[Any]]]:
         request = FetchRecords(indexes.start, len(indexes), store.has_space_for(indexes[-1]), target)
-        return _fetch_batch(source, store.log_format.entry_type, request)
+        return indexes, asyncio.create_task(_fetch_batch(source, store.log_format.entry_type, request))
 
-    return prefetch_replies(
-        range(first_index, target.index + 1),
-        fetch_batch,
-        lambda batch: (len(batch.records), sum(map(len, batch.blobs.values()))),
-        # Without space only entries without blobs can be stored, so a whole batch would be discarded.
-        lambda: MAX_FETCHED_RECORD_COUNT if store.has_space else 1,
-    )
-
-
-async def prefetch_replies(
-    indexes: range,
-    fetch_reply: Callable[[range], Coroutine[Any, Any, Reply]],
-    measure_reply: Callable[[Reply], tuple[int, int]],
-    get_max_count: Callable[[], int],
-) -> AsyncGenerator[Reply, None]:
-    """Yield the replies for `indexes`, in order. The next ones travel while the caller writes.
-
-    `measure_reply` returns for how many of the requested indexes a reply has an item, and the bytes of those items.
-    """
-    pending: deque[tuple[range, asyncio.Task[Reply]]] = deque()
-    # The first request travels alone. It shows the size of the items, and whether the two logs meet there.
-    item_count, request_count = len(indexes), 1
+    indexes = range(first_index, target.index + 1)
+    pending: deque[tuple[range, asyncio.Task[RecordBatch[Any]]]] = deque()
+    # The first request travels alone. It shows the size of the blobs, and whether the two logs meet there.
+    record_count, request_count = len(indexes), 1
     try:
         while True:
             while len(pending) < request_count and indexes:
-                requested_indexes = indexes[: min(item_count, get_max_count())]
-                pending.append((requested_indexes, asyncio.create_task(fetch_reply(requested_indexes))))
-                indexes = indexes[len(requested_indexes) :]
+                # Without space only entries without blobs can be stored, so a whole batch would be discarded.
+                count = min(record_count, MAX_FETCHED_RECORD_COUNT if store.has_space else 1)
+                pending.append(start_fetch(indexes[:count]))
+                indexes = indexes[count:]
             if not pending:
                 return
-            received_count, size_bytes = measure_reply(reply := await pending[0][1])
-            remaining_indexes = pending.popleft()[0][received_count:]
+            batch = await pending[0][1]
+            remaining_indexes = pending.popleft()[0][len(batch.records) :]
             if remaining_indexes and pending:
-                pending.appendleft((remaining_indexes, asyncio.create_task(fetch_reply(remaining_indexes))))
+                pending.appendleft(start_fetch(remaining_indexes))
             elif remaining_indexes:
-                indexes = range(remaining_indexes.start, max(indexes.stop, remaining_indexes.stop), indexes.step)
+                indexes = range(remaining_indexes.start, target.index + 1)
             # Requests aim at half of the source's limit, so that it seldom shortens a reply.
-            item_count = max(received_count * BATCH_BLOB_BYTES // (2 * size_bytes + 1), 1)
+            size_bytes = sum(map(len, batch.blobs.values()))
+            record_count = max(len(batch.records) * BATCH_BLOB_BYTES // (2 * size_bytes + 1), 1)
             request_count = PREFETCHED_BATCH_COUNT
-            yield reply
+            yield batch
     finally:
         for _, task in pending:
             task.cancel()

@@ -26,6 +26,8 @@ class Observation(Struct, frozen=True):
     target_count: int | None = None
     # A change to more replicas waits until this many further witnesses have its roster.
     awaited_witness_count: int = 0
+    # The replicas that lack a blob which another one may have.
+    incomplete_ids: frozenset[int] = frozenset()
 
 
 class View(Struct, frozen=True):
@@ -40,6 +42,7 @@ class View(Struct, frozen=True):
     failure_timeout_s: float
     held_positions: frozenset[LogPosition]
     awaited_witness_count: int
+    incomplete_ids: frozenset[int]
 
     @property
     def replica_ids(self) -> frozenset[int]:

@@ -17,7 +17,8 @@ Slot = str | int
 class WriteLog(Struct, frozen=True):
     """Make the log end in `parent`, copied from any of `source_ids`, then in `records`. Store `generation` too.
 
-    With `commit_index`, fail unless the blobs of all later entries are intact.
+    With `commit_index`, fail unless the blobs of all later entries are intact. Without `is_loss_accepted`, also fail
+    while the log would lack a blob that another replica may have.
     """
 
     slot: ClassVar[Slot] = "disk"
@@ -27,6 +28,7 @@ class WriteLog(Struct, frozen=True):
     records: tuple[LogRecord[Any], ...] = ()
     blobs: tuple[bytes, ...] = ()
     commit_index: int | None = None
+    is_loss_accepted: bool = False
 
 
 class SavePromise(Struct, frozen=True):

@@ -71,6 +71,7 @@ class LeaderRole:
         """Return the replicas without which the change to `view.target_count` replicas cannot take its next step.
 
         The last step needs the first one on every disk, so that no two old disks can hide it from the third.
+        Each step needs all data on every disk, since the former majorities then stop counting.
         """
         needs_etcd, excluded_ids = len(view.quorum.counts) > 1, view.own.local.excluded_id_sets[0]
         ready_ids = {
@@ -79,6 +80,8 @@ class LeaderRole:
             if report.generation == self._generation
             and self._get_acknowledged_sequence(report) >= self._control_sequence
             and report.local.has_space
+            and report.replica_id not in view.incomplete_ids
+            and not report.local.damaged_range[0]
             and (report.local.etcd_member_id is not None or not needs_etcd)
         }
         return [key for key in range(view.target_count) if key not in ready_ids or key in excluded_ids]

@@ -119,6 +119,7 @@ def _build_generation(
     # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.
     source, incarnations = select_source(fenced).local, tuple(report.incarnation for report in members)
     candidates = [report for report in members if all(report.replica_id < count for count in source.replica_counts)]
+    candidates = [report for report in candidates if not report.lacks_blobs] or candidates
     min_index = max(report.local.last.index for report in candidates) - MAX_BOOTSTRAP_LAG
     bootstrap_ids = sorted(report.replica_id for report in candidates if report.local.last.index >= min_index)
     bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]

@@ -148,6 +148,8 @@ def decide_recovery(
             return RecoveryWait(_describe_incomplete_log(ids, source, reports))
     if problem := _describe_hidden_change(quorum, reports, evidence):
         return RecoveryWait(problem)
+    if not quorum.is_reached_by(report for report in reports if not report.lacks_blobs):
+        return RecoveryWait(_describe_missing_blobs(replica_ids, reports))
     return "quorum"
 
 
@@ -187,6 +189,15 @@ def _describe_incomplete_log(replica_ids: frozenset[int], source: LocalState, re
     if len(empty_ids) >= get_majority(len(replica_ids)):
         return f"waiting for a restore of the empty disks of {format_ids('coordinator', empty_ids)}; {FORCE_HINT}"
     return f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}"
+
+
+def _describe_missing_blobs(replica_ids: frozenset[int], reports: Sequence[Report]) -> str:
+    lacking = format_ids("coordinator", [report.replica_id for report in reports if report.lacks_blobs])
+    reason = f"waiting for {lacking} to copy the saved aggregates that are missing there"
+    if replica_ids <= {report.replica_id for report in reports}:
+        return reason
+    absent = _format_absent(replica_ids, reports)
+    return f"{reason}; if that does not end, start {absent}, which may have the only copies; {FORCE_HINT}"
 
 
 def _describe_hidden_change(quorum: Quorum, reports: Sequence[Report], evidence: Evidence | None) -> str | None:

@@ -125,14 +125,16 @@ class ReplicaMachine:
             case _ if operation is not None and self.leader is not None:
                 self.leader.handle_success(operation)
 
-    def handle_failure(self, slot: Slot, reason: str) -> None:
-        """The operation may or may not have taken effect."""
+    def handle_failure(self, slot: Slot, reason: str, *, lacks_blobs: bool = False) -> None:
+        """The operation may or may not have taken effect. A replica that `lacks_blobs` has to join again."""
         if (operation := self.context.operations.pop(slot)) is not None:
             self.context.delay_retry(slot)
         if isinstance(operation, WriteLog):
             self.append = self._catch_up = None
         if isinstance(operation, WriteLog | effects.AdvanceHead):
             self.resign(reason)
+        if lacks_blobs and operation is not None:
+            self._stop_voting(self._min_generation)
 
     def handle_lost_writes(self) -> None:
         """The log is about to lose entries that this replica may have acknowledged."""
@@ -225,6 +227,7 @@ class ReplicaMachine:
             observation.failure_timeout_s,
             observation.held_positions,
             observation.awaited_witness_count,
+            observation.incomplete_ids,
         )
 
     def _run_step(self, view: View) -> None:
@@ -264,7 +267,10 @@ class ReplicaMachine:
             source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
             generation = catch_up.generation
             commit_index = generation.commit_index if catch_up.position == generation.base else None
-            write = WriteLog(generation.number, source_ids, catch_up.position, commit_index=commit_index)
+            is_forced = catch_up.is_installation and generation.basis == "forced"
+            write = WriteLog(
+                generation.number, source_ids, catch_up.position, commit_index=commit_index, is_loss_accepted=is_forced
+            )
             self.context.start_operation(write)
         if self._promise and self._must_save_promise(view.own.local):
             self.context.start_operation(SavePromise(self._min_generation))
