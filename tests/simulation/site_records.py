@@ -32,7 +32,17 @@ class SiteRecords:
     def __init__(self, simulation):
         self.rotation, self.dataset, self.learning_site, self.foreign_cost = 0, DATASET, None, 0.0
         self.directory = create_directory(simulation.generator) / "dataset"
-        self._simulation, self._foreign_budget = simulation, None
+        self._simulation = simulation
+        directory, settings = create_directory(simulation.generator), simulation.learning_settings
+        config = SimpleNamespace(
+            bundle_directory=directory,
+            data_directory=directory / "data",
+            federation_key=bytes([1]) * 32,
+            hospital_id=0,
+            learning=replace(settings, data=self.directory),
+            signed_roster=simulation.signed_roster,
+        )
+        self._foreign_budget = HospitalBudget(settings, None, 0, open_ledger(config))
 
     def move_patients(self):
         self.rotation = (self.rotation + self._simulation.generator.choice((1, 2))) % len(SPLITS)
@@ -45,18 +55,7 @@ class SiteRecords:
 
     def run_foreign_job(self):
         """Spend a whole job of a second federation, if the site's daemon there admits it. Return its ending."""
-        simulation = self._simulation
-        if (budget := self._foreign_budget) is None:
-            directory, settings = create_directory(simulation.generator), simulation.learning_settings
-            config = SimpleNamespace(
-                bundle_directory=directory,
-                data_directory=directory / "data",
-                federation_key=bytes([1]) * 32,
-                hospital_id=0,
-                learning=replace(settings, data=self.directory),
-                signed_roster=simulation.signed_roster,
-            )
-            self._foreign_budget = budget = HospitalBudget(settings, None, 0, open_ledger(config))
+        simulation, budget = self._simulation, self._foreign_budget
         epsilon = simulation.generator.choice((3.0, 5.0, 8.0))
         progress = create_model(build_count_job(build_job(), {"privacy": {"epsilon": epsilon}})).progress
         with contextlib.suppress(PadsumError):
@@ -125,11 +124,12 @@ class RecordSimulation(JobSimulation):
             *generator.choices(OTHER_FAULT_KINDS, k=generator.randrange(3)),
         )
         self.faults = RecordFaults(self, fault_kinds or kinds)
-        self.records = {hospital_id: SiteRecords(self) for hospital_id in range(SITE_COUNT)}
+        self.records = {}
         self.budgets = PatientChecker(self, self.budgets._lifetime_limit)
 
     def prepare_site(self, hospital_id, site):
         super().prepare_site(hospital_id, site)
+        self.records = self.records or {index: SiteRecords(self) for index in range(SITE_COUNT)}
         if (records := self.records.get(hospital_id)) is not None:
             records.learning_site, site.datasets = site, dict.fromkeys(site.datasets, records.dataset)
             site.budget.ledger.adopt_copies(records.directory)
