@@ -45,7 +45,12 @@ def draw_dataset(patient_count):
     def draw_examples(count):
         features = generator.standard_normal((count, FEATURE_COUNT), np.float32)
         hashes = generator.integers(0, 2**64, count, np.uint64)
-        return Examples(features, (features[:, :1] > 1).astype(np.int8), patient_hashes=hashes)
+        return Examples(
+            features,
+            (features[:, :1] > 1).astype(np.int8),
+            patient_hashes=hashes,
+            patient_aliases=np.zeros((count, 32), np.uint64),
+        )
 
     splits = (draw_examples(round(share * patient_count)) for share in (0.8, 0.1, 0.1))
     return assume_one_image_per_patient(Dataset("test", JOB.labels, *splits, patient_secret_id="secret"))

@@ -50,6 +50,13 @@ class Hospital:
             add_dataset(self.config, name, directory)
         self.restart()
 
+    def remove_aliases(self):
+        """Give the default data set the format of 0.5.0."""
+        manifest = json.loads((path := self.directory / "dataset.json").read_text())
+        del manifest["alias_count"]
+        path.write_text(json.dumps(manifest))
+        self.restart()
+
     def restart(self):
         self.config.data_directory.mkdir(exist_ok=True)
         self.site = open_learning_site(self.config, lambda _: None)
@@ -111,14 +118,32 @@ def test_site_joins_again_with_new_patients_and_leaves_out_the_others(hospital):
 def test_other_leading_zeros_give_no_second_budget(config, id_formats, has_aliases, name):
     (hospital := Hospital(config)).import_patients(range(1, 31), id_format=id_formats[0])
     if not has_aliases:
-        manifest = json.loads((path := hospital.directory / "dataset.json").read_text())
-        del manifest["alias_count"]
-        path.write_text(json.dumps(manifest))
-        hospital.restart()
+        hospital.remove_aliases()
     hospital.run_job()
     hospital.import_patients(range(21, 61), name=name, id_format=id_formats[1])
     assert hospital.get_status().dataset_budgets[-1].eligible_count == 30
     assert hospital.count_left_out(hospital.run_job(dataset=name or "default")) == 10
+
+
+def test_import_of_0_5_0_counts_the_jobs_on_other_imports_until_it_is_repeated(config):
+    (hospital := Hospital(config)).import_patients(range(1, 31), id_format="{:07d}A")
+    hospital.run_job()
+    hospital.import_patients(range(21, 61), name="second", id_format="{}a")
+    shutil.copytree(hospital.directory.with_name("second"), hospital.directory, dirs_exist_ok=True)
+    hospital.remove_aliases()
+    assert hospital.count_eligible() == 0
+    assert hospital.count_left_out(hospital.run_job()) == 40
+    hospital.import_patients(range(21, 61), id_format="{}a")
+    assert hospital.count_eligible() == 30
+
+
+def test_status_adds_up_the_spellings_of_one_patient(config):
+    (hospital := Hospital(config)).import_patients(range(1, 31), id_format="{:07d}A")
+    hospital.run_job(epsilon=4)
+    epsilon = hospital.get_status().lifetime_epsilon
+    hospital.import_patients(range(1, 31), name="second", id_format="{}a")
+    hospital.run_job(epsilon=4, dataset="second")
+    assert hospital.get_status().lifetime_epsilon > 1.3 * epsilon
 
 
 def test_patient_whom_one_job_has_read_under_two_hashes_pays_four_times():

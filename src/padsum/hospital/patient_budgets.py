@@ -1,6 +1,6 @@
 """What a site's patients have left of their lifetime budgets. Only its administrator may see these counts."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from operator import attrgetter
@@ -8,11 +8,17 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.datasets.dataset import SPLIT_NAMES, DataError, map_array, read_manifest
+from padsum.datasets.dataset import SPLIT_NAMES, DataError, DatasetManifest, map_array, read_manifest
 from padsum.learning.privacy.accounting import calibrate_budget, compute_lifetime_limit
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.lifetime import get_import_scope
-from padsum.learning.privacy.selections import collect_patients, compute_highest_cost, compute_patient_costs
+from padsum.learning.privacy.selections import (
+    Aliases,
+    PatientHashes,
+    collect_patients,
+    compute_highest_cost,
+    compute_patient_costs,
+)
 from padsum.learning.settings import LearningSettings
 
 
@@ -27,19 +33,34 @@ class DatasetBudget(msgspec.Struct, frozen=True):
 
 
 class PatientBudgets:
-    """A snapshot, which reads each selection once."""
+    """A snapshot, which reads each selection and data set once."""
 
     def __init__(self, ledger: PrivacyLedger, settings: LearningSettings) -> None:
         self._accounts, self._lifetime_costs, self._settings = ledger.accounts, ledger.lifetime_costs, settings
-        self._load_selection = cache(ledger.selections.load_selection)
+        self._load_selection, self._read_patients = cache(ledger.selections.load_selection), cache(_read_patients)
 
-    def compute_highest_costs(self) -> tuple[float, float]:
-        """Return the most that any patient has spent, without and with the reserved budgets."""
-        spent_cost, committed_cost = (
-            compute_highest_cost(self._accounts.values(), self._load_selection, attrgetter(name))
-            for name in ("spent_cost", "committed_cost")
-        )
-        return spent_cost, committed_cost
+    def compute_highest_costs(self, directories: Iterable[Path] = ()) -> tuple[float, float]:
+        """Return the most that any patient has spent, without and with the reserved budgets.
+
+        Only the data sets in `directories` tell which hashes are spellings of one ID.
+        """
+        accounts, getters = self._accounts.values(), [attrgetter(name) for name in ("spent_cost", "committed_cost")]
+        costs = [compute_highest_cost(accounts, self._load_selection, get_cost) for get_cost in getters]
+        for directory in directories:
+            with suppress(DataError, OSError):
+                manifest, hashes, aliases = self._read_patients(directory)
+                if len(aliases.hashes):
+                    for index, get_cost in enumerate(getters):
+                        arguments = (
+                            accounts,
+                            self._load_selection,
+                            manifest.patient_secret_id,
+                            hashes,
+                            get_cost,
+                            aliases,
+                        )
+                        costs[index] = float(compute_patient_costs(*arguments).max(initial=costs[index]))
+        return costs[0], costs[1]
 
     def count_job_patients(self, job_id: str) -> tuple[int | None, int | None]:
         """Return the number of patients in the import of the job's latest selection, and how many it leaves out."""
@@ -57,17 +78,10 @@ class PatientBudgets:
         return tuple(budgets)
 
     def _count_patients(self, name: str, directory: Path) -> DatasetBudget | None:
-        if not (manifest := read_manifest(directory)).has_patients:
+        manifest, keys, aliases = self._read_patients(directory)
+        if not manifest.has_patients:
             return None
         secret_id, privacy = manifest.patient_secret_id, self._settings.privacy
-        array_name = "patient_hashes" if secret_id else "patient_indices"
-        keys, aliases = collect_patients(
-            (
-                map_array(directory, manifest, split, array_name).astype("u8"),
-                map_array(directory, manifest, split, "patient_aliases") if manifest.alias_count else None,
-            )
-            for split in SPLIT_NAMES
-        )
         max_cost, eligible_count = compute_lifetime_limit(self._settings) - calibrate_budget(privacy), len(keys)
         if self._lifetime_costs.get_cost(get_import_scope(secret_id, manifest.revision)) > max_cost:
             eligible_count = 0
@@ -77,3 +91,16 @@ class PatientBudgets:
             )
             eligible_count = int((costs <= max_cost).sum())
         return DatasetBudget(name, bool(secret_id), len(keys), eligible_count, privacy.epsilon)
+
+
+def _read_patients(directory: Path) -> tuple[DatasetManifest, PatientHashes, Aliases]:
+    """Without stable IDs, the patients' numbers stand in for their hashes."""
+    manifest = read_manifest(directory)
+    array_name = "patient_hashes" if manifest.patient_secret_id else "patient_indices"
+    return manifest, *collect_patients(
+        (
+            map_array(directory, manifest, split, array_name).astype("u8"),
+            map_array(directory, manifest, split, "patient_aliases") if manifest.alias_count else None,
+        )
+        for split in (SPLIT_NAMES if manifest.has_patients else ())
+    )

@@ -185,7 +185,7 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     # A running daemon has taken over the data set's copies.
     ledger = open_ledger(config, includes_dataset=daemon_state != "running")
     budgets, directories = PatientBudgets(ledger, config.learning), get_dataset_directories(config, settings)
-    spent_cost, committed_cost = budgets.compute_highest_costs()
+    spent_cost, committed_cost = budgets.compute_highest_costs(directories.values())
 
     def complete_job(job: SiteJob) -> SiteJob:
         privacy, cost = job.settings.privacy, ledger.get_account(job.job_id).spent_cost

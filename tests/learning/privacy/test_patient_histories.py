@@ -60,6 +60,7 @@ class History:
         self.patients = np.array([*range(first, first + 8), *self.extra_patient], np.uint64)
         secret_id = self.generator.choices(list(SECRET_OFFSETS), (1, 12, 1))[0]
         train = replace_fields(TEMPLATE.train, patient_hashes=self.patients + np.uint64(SECRET_OFFSETS[secret_id]))
+        train = replace_fields(train, patient_aliases=np.zeros((len(self.patients), 1), np.uint64))
         revision = self.generator.randbytes(8).hex()
         self.dataset = replace_fields(TEMPLATE, train=train, patient_secret_id=secret_id, revision=revision)
 

@@ -48,10 +48,14 @@ class SelectedPatients:
 
 
 class Aliases(NamedTuple):
-    """Further sorted `hashes` that a selection may have for the patients with `patient_indices`."""
+    """Further sorted `hashes` that a selection may have for the patients with `patient_indices`.
+
+    Unless `is_complete`, the import is from 0.5.0, and any hash may be that of another spelling of a patient's ID.
+    """
 
     hashes: PatientHashes = np.empty(0, np.uint64)
     patient_indices: NDArray[np.intp] = np.empty(0, np.intp)
+    is_complete: bool = True
 
 
 NO_ALIASES: Final = Aliases()
@@ -140,9 +144,11 @@ def collect_patients(splits: Iterable[tuple[PatientHashes, PatientHashes | None]
             split_hashes, rows = np.unique(row_hashes, return_index=True)
             is_alias = (values := row_aliases[rows]) != 0
             parts.append(Aliases(values[is_alias], np.searchsorted(hashes, split_hashes).repeat(is_alias.sum(axis=1))))
-    alias_hashes, patient_indices = map(np.concatenate, zip(*parts, strict=True))
+    alias_hashes = np.concatenate([part.hashes for part in parts])
+    patient_indices = np.concatenate([part.patient_indices for part in parts])
+    is_complete = all(row_aliases is not None for _, row_aliases in splits)
     order = np.argsort(alias_hashes)
-    return hashes, Aliases(alias_hashes[order], patient_indices[order])
+    return hashes, Aliases(alias_hashes[order], patient_indices[order], is_complete)
 
 
 def _find_indices(sorted_hashes: PatientHashes, hashes: PatientHashes) -> NDArray[np.intp]:
@@ -178,6 +184,7 @@ def compute_patient_costs(
                 alias_indices = _find_indices(aliases.hashes, patients.hashes)
             alias_patients = aliases.patient_indices[alias_indices[patients.is_selected & (alias_indices >= 0)]]
             counts = patients.match_indices(indices) + np.bincount(alias_patients, minlength=len(hashes))
+            counts += (indices < 0) & (not aliases.is_complete)
             cost = min(account.selections[patients.selection_id].budget, get_cost(account))
             job_costs = np.maximum(job_costs, cost * counts * counts)
         costs += job_costs

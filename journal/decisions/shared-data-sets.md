@@ -1,0 +1,24 @@
+# Several ledgers in one data set
+
+**Problem.** Another ledger in a data set is from a second federation, a former ID, a spare bundle, or a rehearsal in which all hospitals share the data set. The first three must count, and the last must not.
+
+## Telling a spare bundle from a rehearsal
+
+| Option | Result |
+|---|---|
+| Two IDs of one enrolment (0.5.0) | That is also a spare bundle |
+| A declaration in the federation file | The manual's rehearsal would change |
+| Take over the IDs that have left the roster | Misses a lost machine that nobody has removed, and `member remove` in a rehearsal would charge all others |
+| **Ten IDs** | Chosen. A round lists at least ten hospitals, and each has written its copy before its upload |
+
+Before a rehearsal's first round there are fewer than ten copies, so another ID's job counts only once it has closed a round or ended, or all other IDs have left. Two daemons of one federation that both join a job before
+its first round are two hospitals with the same patients, for whom the guarantee has the factor k².
+
+## Two admissions at once
+
+A file lock would order them, but a paused daemon would then block all hospitals of a rehearsal. Each daemon instead reads, writes its admission, and reads again, so at least one of two sees the other.
+If both write between the other's reads, and the budget covers only one, the site refuses both until one is stopped.
+
+## Whose job it is
+
+A new field would keep a daemon of 0.5.0 on the same data set from starting. So a job is "open" only in its own federation's ledger, and "uncertain" in the others, where it counts in full and for every patient until its own closes it.
