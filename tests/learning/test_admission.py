@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources
 from padsum.errors import ConfigError
 from padsum.learning import admission
 from padsum.learning.admission import JobRefusedError
@@ -114,3 +114,10 @@ def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contri
             contributor.check_job(refused)
     renewed = create_operator_signer(lifetime=timedelta(days=3))
     contributor.check_job(model.update_job(sign_update(model.progress, model.job, renewed)))
+
+
+@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="one patient's finding adds a label to the data set")
+def test_finding_of_one_patient_decides_no_refusal_of_a_training_job():
+    selection = Selection(unlisted_sources=UnlistedSources(others="labels"))
+    dataset = dataclasses.replace(build_dataset(20, label_count=2), selection=selection)
+    build_contributor(dataset=dataset).check_job(create_model(build_job()))

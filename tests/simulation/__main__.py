@@ -14,6 +14,7 @@ from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.replica_changes import ReplicaChangeSimulation
 from tests.simulation.several_jobs import SeveralJobsSimulation
+from tests.simulation.site_records import RecordSimulation
 from tests.simulation.small_federations import SmallRecoverySimulation
 
 PROGRESS_INTERVAL = 1000
@@ -69,10 +70,12 @@ def main():
     parser.add_argument("--learning", action="store_true", help="real jobs, ledgers and consent")
     parser.add_argument("--cohorts", action="store_true", help="several tiny jobs with their own cohorts")
     parser.add_argument("--replicas", action="store_true", help="new disks, unfinished copies, three or five replicas")
+    parser.add_argument("--records", action="store_true", help="real jobs, new imports and a second federation")
     arguments = parser.parse_args()
     single_type = ReplicaChangeSimulation if arguments.replicas else Simulation
     tiny_type = SeveralJobsSimulation if arguments.cohorts else single_type
-    base_type = JobSimulation if arguments.learning else tiny_type
+    job_type = JobSimulation if arguments.learning else tiny_type
+    base_type = RecordSimulation if arguments.records else job_type
     recovery_type = RecoverySimulation if arguments.recovery else base_type
     create_simulation = partial(SmallRecoverySimulation if arguments.small else recovery_type, is_long=arguments.long)
     if arguments.end_seed is None:

@@ -28,6 +28,7 @@ BUGS = {
 
 @pytest.mark.parametrize("seed", range(4))
 def test_budgets_hold(seed):
+    print(f"replay with: python -m tests.simulation {seed} --records")
     assert RecordSimulation(seed).run().counts["saved_rounds"] > 0
 
 
