@@ -45,3 +45,20 @@ def test_only_job_commands_and_prunes_wait_for_the_hospitals(tmp_path, monkeypat
             assert process.wait() == 0
         status = cluster.get_status()
         assert status.job_state == "paused" and "unverified_log" not in list_causes(status)
+
+
+def test_operator_accepts_the_log_without_ending_the_job(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        cluster.wait_for_rounds(1)
+        stop_processes(cluster.list_hospitals())
+        for name in COORDINATOR_NAMES:
+            cluster.nodes[name].kill()
+        cluster.start(COORDINATOR_NAMES)
+        assert "unverified_log" in list_causes(cluster.wait_for_status(lambda _: True, "a leader answers"))
+
+        assert "the jobs go on" in run_padsum("recover", cluster.directory, "--accept-log", "--yes").stdout
+
+        status = cluster.get_status()
+        assert status.job_state == "running" and "unverified_log" not in list_causes(status)
+        assert not status.replication.recovery_term
+        run_padsum("job", "pause", cluster.directory)

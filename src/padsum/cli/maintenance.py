@@ -1,11 +1,15 @@
 """`padsum backup`, `restore`, `prune`, `restart`, `handover` and `recover`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from padsum.cli.arguments import OperatorArgument, YesOption
+from padsum.errors import PadsumError
+
+if TYPE_CHECKING:
+    from padsum.operations.client import ReplicaStatuses
 
 JobScopeOption = Annotated[
     str | None, typer.Option("--job", metavar="JOB", help="Prune only this job: its number, ID or name. Default: all.")
@@ -141,12 +145,36 @@ def hand_over_leadership(
     print(f"coordinator-{new_id} " + ("already leads." if new_id == old_id else f"has succeeded coordinator-{old_id}."))
 
 
+def _accept_log(directory: Path, statuses: "ReplicaStatuses", is_confirmed: bool) -> None:
+    from padsum.api.calls import call_coordinators
+    from padsum.coordinator.maintenance_requests import AcceptLog
+    from padsum.operations.client import describe_problem, find_leader_status
+
+    if (leader := find_leader_status(statuses)) is None or describe_problem(statuses):
+        raise PadsumError(
+            "nothing was changed: --accept-log ends only a leader's wait for hospitals to compare its log"
+        )
+    print(
+        f"The log ends with entry {leader.commit_index}. Accept it only if you know that no majority of the "
+        "coordinators has started from a snapshot, a backup or an empty disk. Otherwise jobs repeat rounds, and stop "
+        "when a hospital or a disk with the later ones returns."
+    )
+    if not is_confirmed:
+        typer.confirm("Continue from this log?", abort=True)
+    call_coordinators(directory, lambda client: client.call_leader(AcceptLog(leader.generation), type(None)))
+    print("The log is accepted, and the jobs go on.")
+
+
 def recover_log(
     directory: OperatorArgument,
     yes: YesOption = False,
     may_discard_job: Annotated[
         bool,
         typer.Option("--discard-job", help="Also end each job of which no model remains."),
+    ] = False,
+    accepts_log: Annotated[
+        bool,
+        typer.Option("--accept-log", help="Only stop waiting for absent hospitals to compare the log. No job ends."),
     ] = False,
 ) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
@@ -164,6 +192,9 @@ def recover_log(
             print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
+    if accepts_log:
+        _accept_log(directory, statuses, yes)
+        return
     plan = call_coordinators(directory, lambda client: plan_recovery(client, may_discard_job))
     print(*describe_loss(plan), sep="\n")
     if not yes:

@@ -72,6 +72,12 @@ class ForceRecovery(Request, frozen=True):
     model_loss: ModelLoss = ModelLoss()
 
 
+class AcceptLog(Request, frozen=True):
+    """For the leader: take the unverified log of `generation` for the current one. A hospital can still veto it."""
+
+    generation: int
+
+
 RetentionRequest = PruneAggregates | FreeDiskSpace
 MaintenanceRequest = (
     GetReplicationStatus
@@ -81,4 +87,5 @@ MaintenanceRequest = (
     | RestartCoordinator
     | HandOverLeadership
     | ForceRecovery
+    | AcceptLog
 )

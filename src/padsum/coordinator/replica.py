@@ -62,7 +62,10 @@ class RoundLeadership:
         leadership: Leadership[Entry, LogState],
         witnesses: Witnesses,
         create_entry: Callable[[Body, int, LogState], Entry],
+        get_witness_wait: Callable[[], str | None],
     ) -> None:
+        """`get_witness_wait` returns why no round may be opened or saved before further hospitals have answered."""
+        self._get_witness_wait = get_witness_wait
         self.term = leadership.term
         self.run_in_term, self.wait_until_stored = leadership.run_in_term, leadership.wait_until_stored
         self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
@@ -82,7 +85,7 @@ class RoundLeadership:
 
     def get_storage_problem(self) -> str:
         """Return why an entry with blobs would be refused now, or an empty string."""
-        return self.conflict or self._leadership.find_storage_problem(has_blobs=True) or ""
+        return self.conflict or self._leadership.find_storage_problem(has_blobs=True) or self._get_witness_wait() or ""
 
     async def commit(self, body: Body, blobs: Iterable[bytes] = ()) -> Entry:
         entry = await self.append_entry(body, blobs)
@@ -99,6 +102,8 @@ class RoundLeadership:
             async with self._lock:
                 if not isinstance(body, log.ReplicationBody):
                     await self.require_no_conflict()
+                if isinstance(body, log.RoundSaved) and (reason := self._get_witness_wait()):
+                    raise StorageUnavailableError(reason)
                 future = self._leadership.propose_entry(create_entry, blobs)
         return await future
 
@@ -223,6 +228,20 @@ class RoundReplica(Replica[Entry, LogState]):
         """Return why this replica's log may be an old one although nothing contradicts it."""
         return self._staleness.describe_wait() if self._staleness.is_pending(self._machine.view) else None
 
+    def _get_witness_wait(self) -> str | None:
+        """Unless the quorum exceeds a round, the hospitals that a round needs verify the log before it opens."""
+        reason = self.get_unverified_reason() if self._witnesses.exceeds_round_size else None
+        return reason if reason and any(job.is_running for job in self.state.jobs.values()) else None
+
+    async def _accept_log(self, generation: int) -> None:
+        await self.get_round_leadership().confirm()
+        if generation != self._machine.view.own.generation_number:
+            raise ReplicationError(f"the coordinators have left generation={generation}; run the command again")
+        if self.get_unverified_reason():
+            logger.warning("an operator has accepted the unverified log of generation=%d", generation)
+            self._staleness.accept_log()
+            self._advance_machine()
+
     def require_verified_log(self) -> None:
         if reason := self.get_unverified_reason():
             raise requests.UnverifiedLogError(reason)
@@ -272,6 +291,8 @@ class RoundReplica(Replica[Entry, LogState]):
                 return await serve_fetch(self._store, request)
             case requests.HandOverLeadership(successor_id):
                 return await self.hand_over(successor_id, OPERATOR_DRAIN_TIMEOUT_S)
+            case requests.AcceptLog(generation):
+                await self._accept_log(generation)
             case requests.RestartCoordinator():
                 self._restart_requested.set()
             case requests.ForceRecovery(permit):
@@ -361,7 +382,9 @@ class RoundReplica(Replica[Entry, LogState]):
 
     def get_round_leadership(self) -> RoundLeadership:
         if self._term is None or self._term.is_lost:
-            self._term = RoundLeadership(self._get_leadership(), self._witnesses, self._create_entry)
+            self._term = RoundLeadership(
+                self._get_leadership(), self._witnesses, self._create_entry, self._get_witness_wait
+            )
         return self._term
 
     async def get_log_position(self, index: int | None) -> LogPosition:

@@ -2,7 +2,7 @@
 
 Coordinators that all start from snapshots or empty disks see the same as after a power failure or at their first
 start. So each generation's log is unverified until a quorum of hospitals has compared it with their entries, unless
-an operator has accepted it by forcing that generation.
+an operator has accepted it, or has forced that generation.
 """
 
 from padsum.clock import get_monotonic_time
@@ -34,6 +34,10 @@ class StalenessCheck:
             self._verified_generation = generation
         return generation != self._verified_generation
 
+    def accept_log(self) -> None:
+        """Let the log of the generation of the last call of `is_pending` pass."""
+        self._verified_generation = self._generation
+
     def _has_passed(self, view: View, generation: Generation) -> bool:
         numbers = {item.local.lineage.verified_generation for item in view.reports if item.generation == generation}
         return (
@@ -46,9 +50,9 @@ class StalenessCheck:
         """During an upgrade, a running hospital of an earlier release cannot present its entry."""
         if self._witnesses.get_unknown_entries():
             return "waiting for a coordinator or a restored backup with entries that hospitals hold and this log lacks"
-        count = self._witnesses.quorum_size
+        count, answer_count = self._witnesses.quorum_size, self._witnesses.count_answers(self._min_answered_at)
         return (
             f"waiting for {count} hospital{'s' * (count > 1)} of this release to compare the coordinators' log with "
-            "theirs; start or upgrade them. Only if they cannot return, `padsum recover` continues without them, ends "
-            "an unfinished job, and may lose the latest saved rounds"
+            f"theirs ({answer_count} so far); start or upgrade them. Only if they cannot return, `padsum recover "
+            "--accept-log` continues without them and keeps the jobs, at the risk that this log is an old one"
         )

@@ -50,9 +50,9 @@ class Witnesses:
         self._roster_versions[hospital_id] = version
 
     def count_awaited_hospitals(self, roster: Roster) -> int:
-        """Return how many more must report `roster`, so that the others are too few to verify an earlier log."""
+        """Return how many more must report `roster`, so that the others are too few for an earlier log's recovery."""
         outdated_count = sum(self._roster_versions.get(key, 0) < roster.version for key in roster.hospital_ids)
-        return max(outdated_count - self.quorum_size + 1, 0)
+        return max(outdated_count - self._min_recovery_count + 1, 0)
 
     async def find_unknown_entries(self) -> tuple[Entry, ...]:
         """Return the entries that the log lacks. They are lost only if this is the newest log."""
@@ -85,13 +85,25 @@ class Witnesses:
 
     @property
     def quorum_size(self) -> int:
-        """So many hospitals include a participant of every round, unless a round itself needs fewer."""
-        min_count = self._config.policy.min_participants
-        return max(min(len(self._get_roster().hospital_ids) - min_count + 1, min_count), 1)
+        """So many hospitals include a participant of every round."""
+        return max(len(self._get_roster().hospital_ids) - self._config.policy.min_participants + 1, 1)
+
+    @property
+    def exceeds_round_size(self) -> bool:
+        """Whether fewer than `quorum_size` hospitals could run a round."""
+        return self.quorum_size > self._min_recovery_count
+
+    @property
+    def _min_recovery_count(self) -> int:
+        """A generation must be able to start with the hospitals that suffice for a round."""
+        return min(self.quorum_size, self._config.policy.min_participants)
+
+    def count_answers(self, since: float) -> int:
+        return len(self._list_answered_ids(since))
 
     def has_quorum(self, since: float) -> bool:
         """Return whether `quorum_size` hospitals have presented an entry from `since` on, and the log lacks none."""
-        return not self._unknown and len(self._list_answered_ids(since)) >= self.quorum_size
+        return not self._unknown and self.count_answers(since) >= self.quorum_size
 
     def get_missing(self) -> EntrySummary | None:
         """Return the position of the last unknown entry, with the highest term, round ID and time of any."""
@@ -107,10 +119,13 @@ class Witnesses:
             for record in await (self._reader if self._store.state.index else self._store).read_records(1, 1):
                 start_time = record.entry.wall_time
         has_all_witnesses = self._list_answered_ids(since) >= self._get_roster().hospital_ids
-        return Evidence(conflict, has_all_witnesses, wall_time, start_time, self.has_quorum(since))
+        has_quorum = not conflict and self.count_answers(since) >= self._min_recovery_count
+        return Evidence(conflict, has_all_witnesses, wall_time, start_time, has_quorum)
 
     def _list_answered_ids(self, since: float) -> set[int]:
-        return {key for key, answered_at in self._answered_at.items() if answered_at >= since}
+        """A hospital outside the log's roster says nothing about the rounds of those in it."""
+        answered_ids = {key for key, answered_at in self._answered_at.items() if answered_at >= since}
+        return answered_ids & self._get_roster().hospital_ids
 
     def _note_unknown(self, hospital_id: int, entry: Entry) -> None:
         if entry.index >= self._unknown.get(hospital_id, entry).index:

@@ -1,0 +1,85 @@
+"""In a federation with over twice the hospitals of a round, those that missed the last rounds verify no log."""
+
+import pytest
+
+from padsum.coordinator.maintenance_requests import AcceptLog, PruneAggregates
+from padsum.coordinator.requests import SetJobStatus
+from padsum.masking.policy import Policy
+from tests.simulation.federation import Simulation
+from tests.simulation.learning import TinyModel
+from tests.simulation.old_disks import OldDisks
+from tests.simulation.test_old_disks import find_leader, find_refusal
+from tests.simulation.test_sequences import run_until
+
+HOSPITAL_COUNT, MIN_PARTICIPANTS = 23, 10
+QUORUM_SIZE = 14
+
+
+def create_disks():
+    simulation = Simulation(0, hospital_count=HOSPITAL_COUNT, aggregator_node_count=0)
+    assert simulation.policy == Policy(simulation.policy.collusion_threshold, MIN_PARTICIPANTS)
+    return OldDisks(simulation)
+
+
+def count_saved_rounds(simulation):
+    return find_leader(simulation).coordinator.replica.state.saved_round_count
+
+
+def restart_coordinators(disks, hospitals):
+    disks.stop_machines(disks.simulation.coordinators)
+    disks.start_machines(disks.simulation.coordinators + hospitals, 8)
+
+
+def require_wait(disks):
+    simulation = disks.simulation
+    saved_count, opened_count = count_saved_rounds(simulation), len(simulation.checker.rounds)
+    disks.wait(20)
+    assert (count_saved_rounds(simulation), len(simulation.checker.rounds)) == (saved_count, opened_count)
+    assert f"waiting for {QUORUM_SIZE} hospitals" in find_leader(simulation).term.leader.storage_problem
+    for request in (PruneAggregates(1), SetJobStatus("stopped")):
+        assert f"waiting for {QUORUM_SIZE} hospitals" in find_refusal(simulation, request)
+
+
+def test_hospitals_that_missed_the_last_rounds_do_not_verify_snapshots():
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        absent, present = simulation.hospitals[:11], simulation.hospitals[11:]
+        disks.stop_machines([])
+        snapshots = [dict(machine.disk.files) for machine in coordinators]
+        saved_count = count_saved_rounds(simulation)
+        disks.start_machines(present, 0)
+        run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count + 1, 120)
+        disks.stop_machines(coordinators)
+        for machine, files in zip(coordinators, snapshots, strict=True):
+            disks.mount_disk(machine, files)
+
+        disks.start_machines(coordinators + absent, 8)
+
+        require_wait(disks)
+        assert count_saved_rounds(simulation) == saved_count
+
+    create_disks().run(run_faults)
+
+
+@pytest.mark.parametrize("remedy", ["hospital", "operator"])
+def test_rounds_resume_with_the_last_witness_or_when_the_operator_accepts_the_log(remedy):
+    def run_faults(disks):
+        simulation = disks.simulation
+        restart_coordinators(disks, simulation.hospitals[: QUORUM_SIZE - 1])
+        require_wait(disks)
+        saved_count, leader = count_saved_rounds(simulation), find_leader(simulation)
+
+        if remedy == "hospital":
+            simulation.hospitals[-1].start()
+        else:
+            assert not find_refusal(simulation, AcceptLog(leader.replica_machine.view.own.generation_number))
+
+        run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count)
+        state = leader.coordinator.replica.state
+        assert state.get_job(TinyModel.job_id).is_running and not state.forced_recovery_term
+        # The verdict outlasts the leader.
+        leader.stop()
+        disks.wait(8)
+        assert find_leader(simulation).coordinator.replica.get_unverified_reason() is None
+
+    create_disks().run(run_faults)
