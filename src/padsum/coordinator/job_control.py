@@ -17,6 +17,7 @@ from padsum.coordinator.archive import Archive
 from padsum.coordinator.last_models import serve_last_models
 from padsum.coordinator.models import copy_logged_costs, summarize_job
 from padsum.coordinator.requests import JobEndedError, JobStateError
+from padsum.coordinator.restrictions import log_restrictions
 from padsum.coordinator.statistics import (
     attach_statistic,
     describe_partial_release,
@@ -63,9 +64,10 @@ class JobControl:
         self._pending_statuses: dict[str, JobStatus] = {}
 
     async def run(self) -> None:
-        """Start or end queued jobs, pause failing ones, and share statistics and last models, until cancelled."""
+        """Start or end queued jobs, pause failing ones, and share statistics, refusals and models, until cancelled."""
         changes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(log_restrictions(self.term, self._is_log_verified))
             tasks.create_task(serve_last_models(self.term, self._archive))
             while True:
                 changes = {job_id: task for job_id, task in changes.items() if not task.done()}

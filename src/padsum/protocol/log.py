@@ -14,6 +14,7 @@ from padsum.protocol.costs import Amount, PrivacyCosts, RoundCost, Split
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
+from padsum.protocol.restrictions import SignedRestrictions
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
 
@@ -163,6 +164,12 @@ class RosterChanged(BaseBody, frozen=True):
     signed_roster: SignedRoster
 
 
+class RestrictionsChanged(BaseBody, frozen=True):
+    """Replaces, by hospital ID, the copies of the sites' refusals. None removes one. It needs cluster version 2."""
+
+    restrictions: dict[int, SignedRestrictions | None]
+
+
 class LogRecovered(BaseBody, frozen=True):
     """Follows a recovery that may have lost an open round, so later round IDs exceed `round_id_floor`.
 
@@ -208,7 +215,7 @@ class JobArchived(BaseBody, frozen=True):
 
 RoundBody = RoundsReserved | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | ReplicasChanged | AggregatesPruned | JobArchived
-Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RosterChanged | ReplicationBody
+Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RestrictionsChanged | RosterChanged | ReplicationBody
 
 
 _decode_body = msgspec.msgpack.Decoder(Body).decode
@@ -381,6 +388,8 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pruned_round_id: int = 0
     # Those of the latest ReplicasChanged entry. Empty: the number of coordinators at provisioning.
     replica_counts: tuple[int, ...] = ()
+    # By hospital ID, for the sites that have any.
+    restrictions: dict[int, SignedRestrictions] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def version(self) -> ModelVersion:
@@ -404,6 +413,9 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return whether the job is stopped, or has finished and is not the latest. Nothing waits for its blobs."""
         job = self.jobs.get(job_id)
         return job is None or job.status == "stopped" or (job.is_finished and job_id != self.latest_job_id)
+
+    def get_restrictions(self, hospital_id: int) -> SignedRestrictions | None:
+        return (self.restrictions or {}).get(hospital_id)
 
     @property
     def closed_entries(self) -> tuple[Entry, ...]:

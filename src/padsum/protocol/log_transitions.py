@@ -25,6 +25,7 @@ from padsum.protocol.log import (
     LogState,
     ModelVersion,
     ReplicasChanged,
+    RestrictionsChanged,
     RosterChanged,
     RoundAbandoned,
     RoundClosed,
@@ -70,6 +71,9 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                 raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
             witness_entry = state.witness_entry if state.signed_roster is None else entry
             return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
+        case RestrictionsChanged(changes):
+            restrictions = {**(state.restrictions or {}), **changes}
+            return replace(state, restrictions={key: item for key, item in restrictions.items() if item is not None})
         case LogRecovered():
             return _apply_recovery(state, entry, body)
         case ReplicasChanged(replica_counts):

@@ -3,6 +3,8 @@
 from collections import deque
 from collections.abc import Iterable, Mapping
 
+from msgspec import UNSET
+
 from padsum.protocol.costs import PrivacyCosts, SiteCosts
 from padsum.protocol.leader.effects import Effect, Fence, Send, set_job_id
 from padsum.protocol.leader.job import JobCoordinator
@@ -95,6 +97,7 @@ class Acceptor:
             planned_draws=self._shared.stock.buffers.planned_draws[hospital_id],
             job_costs=self._select_costs(session, state, state.privacy_costs.jobs if has_all_costs else job_ids),
             has_all_costs=has_all_costs,
+            restrictions=sessions.restrictions.get(hospital_id, state.get_restrictions(hospital_id)) or UNSET,
         )
         session.roster_version, session.round_ids = sessions.roster.version, set(acceptance.active_round_ids)
         return Send([hospital_id], acceptance)
