@@ -27,6 +27,7 @@ from padsum.operations.site import change_settings
 from padsum.operations.site_resources import add_dataset, permit_trainer, remove_dataset
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import JobAccepted
+from tests.learning.plugins.test_isolation import IMPORT_PATH
 from tests.support.cluster import run_padsum
 from tests.support.learning import build_dataset, build_job, upload_update
 from tests.support.operators import AUTHORITY, create_operator_signer
@@ -126,8 +127,8 @@ async def test_trainers_and_the_minimum_cohort_apply_to_a_running_job(config, jo
 @pytest.mark.parametrize("is_refused", [False, True])
 async def test_refusal_or_removal_of_its_trainer_ends_a_jobs_plugin(config, jobs, is_refused):
     await import_dataset(config, jobs, "adults")
-    permit_trainer(config, "plugin:create", is_permitted=True)
-    job = build_job(dataset="adults", trainer="plugin:create")
+    permit_trainer(config, IMPORT_PATH, is_permitted=True)
+    job = build_job(dataset="adults", trainer=IMPORT_PATH)
     model = create_model(job, np.zeros(1, np.float32), create_operator_signer())
     jobs._authority_certificate = AUTHORITY.certificate
     jobs.set_roster(config.roster)
@@ -139,7 +140,7 @@ async def test_refusal_or_removal_of_its_trainer_ends_a_jobs_plugin(config, jobs
     if is_refused:
         change_settings(config.bundle_directory, require_approval=True)
     else:
-        permit_trainer(config, "plugin:create", is_permitted=False)
+        permit_trainer(config, IMPORT_PATH, is_permitted=False)
     jobs.reload_settings()
     assert not plugins.is_open(plugin)
 
