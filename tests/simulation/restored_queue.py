@@ -99,6 +99,8 @@ class RestoredQueueSimulation(JobSimulation):
     def _restore_machines(self, backup, site_copies):
         for machine in self.hospitals + self.coordinators:
             machine.stop()
+        # An aggregator node may still relay the last saved round, which the checker must have seen before it forgets.
+        self._start_and_wait([])
         for machine in self.coordinators:
             machine.disk.restore(backup)
         self.checker.forget_saved_rounds()
