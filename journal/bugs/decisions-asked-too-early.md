@@ -11,7 +11,8 @@ A subscription named no revision, so the leader sent the current one.
 **Fix.** `Site.find_denial` decides on shares, updates, the statistic and models, from the files as they are at that moment. It is asked before each write to the socket, when a model arrives, and again before it is written.
 A site that requires approval names the approved revision in its `Subscribe`, and the leader sends an offer in place of any other. That field needs cluster version 2; before it, such a model arrives and is discarded.
 
-**Cost.** One check of the job's limits per 128 KiB of an upload, and three `stat` calls per model version. A model that has arrived in the 10 s before a refusal or a departure may not be stored.
+**Cost.** One check of the job's limits per 128 KiB of an upload, and three `stat` calls per model version. A model that has arrived in the 10 s before a stricter setting may not be stored.
+The first version also dropped those before `site leave`, which a test on real processes found; like `refuse`, that command now has the daemon store its models first.
 A site that requires approval needs one more round trip after a new signature.
 
 **Tests.** `test_refusal_of_the_statistic_stops_only_its_upload`, `test_stricter_setting_stops_a_masked_update`, `test_site_keeps_the_last_model_of_the_revision_that_it_has_approved` and

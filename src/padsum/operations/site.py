@@ -161,6 +161,10 @@ def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"]
             raise ConfigError(f"{config.name} has left; `padsum site resume --rejoin` undoes that")
         return replace(consent, state=state, paused_job_ids=() if state == "active" else consent.paused_job_ids)
 
+    if state == "left":
+        # The daemon stores no model afterwards, also none that it has already received.
+        with contextlib.suppress(PadsumError):
+            call_daemon(config, "POST", STATUS_TIMEOUT_S)
     _change_consent(config, change_state)
 
 
