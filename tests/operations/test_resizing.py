@@ -89,6 +89,14 @@ def test_interrupted_shrinking_is_undone_with_the_same_keys(directory):
     assert roster.coordinator_counts == (3, 5, 3, 5) and not config.is_revoked(roster)
 
 
+def test_repeated_growth_refuses_another_request(directory, tmp_path):
+    wrong, first, second = (CoordinatorSpec(request=create_request(tmp_path / name)) for name in ("a", "b", "c"))
+    for _ in range(2):
+        resizing.request_five_coordinators(load_authority(directory), [wrong, second])
+    with pytest.raises(ConfigError, match=r"coordinator-3 already has another key .*replace-key"):
+        resizing.request_five_coordinators(load_authority(directory), [first, second])
+
+
 def test_new_coordinators_enrol_by_request(directory, tmp_path):
     paths, authority = [create_request(tmp_path / name) for name in ("first", "second")], load_authority(directory)
     with pytest.raises(ConfigError, match="its own request"):

@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import ssl
 from datetime import timedelta
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -401,3 +402,16 @@ async def test_interrupted_adoption_can_be_repeated(office):
         renewal.check_credentials(load_site(office, directory.name))
         adopt(office, directory.name)
         assert load_site(office, directory.name).roster.version == 100 * VERSIONS_PER_AUTHORITY + 1
+
+
+@pytest.mark.parametrize("lost_pattern", ["signing.key", "private-key.pem", "*[.-]key*"])
+@pytest.mark.parametrize("remaining_bytes", [0, 100])
+def test_replacement_of_damaged_keys_keeps_the_passphrase(office, tmp_path, monkeypatch, lost_pattern, remaining_bytes):
+    (secret := tmp_path / "secret.txt").write_text("a long passphrase")
+    run_command("authority", "passphrase", office, "--new-file", secret)
+    for path in filter(Path.is_file, (office / "authority").rglob(lost_pattern)):
+        path.write_bytes(path.read_bytes()[:remaining_bytes])
+    monkeypatch.setenv(PASSPHRASE_VARIABLE, str(secret))
+    assert "no passphrase" not in run_command("authority", "replace", office)
+    paths = filter(Path.is_file, (office / "authority").rglob("*"))
+    assert not [path for path in paths if b"PRIVATE KEY" in path.read_bytes()]

@@ -113,6 +113,8 @@ def replace_authority(
     fingerprint = compute_record_fingerprint(roster.authorities[-1])
     print(f"Replaced the authority in roster version {roster.version}, after version {previous.roster.version}.")
     print(f"The authority's fingerprint is {fingerprint}.")
+    if not has_passphrase:
+        print("Its keys have no passphrase; `padsum authority passphrase` sets one.")
     if not is_own_roster:
         print(f"A thief may have signed version {previous.roster.version}. First check `padsum certificate list`.")
     print(

@@ -17,7 +17,7 @@ from nacl.pwhash import argon2id
 from nacl.secret import SecretBox
 
 from padsum.config.nodes import SIGNING_KEY_FILE_NAME, TLS_DIRECTORY_NAMES, get_credentials, read_signer
-from padsum.errors import ConfigError, PadsumError, check_format_version
+from padsum.errors import ConfigError, check_format_version
 from padsum.operations.certificates import encode_private_key, generate_private_key
 from padsum.operations.transaction import Transaction
 from padsum.protocol.signing import Signer, generate_signing_key
@@ -106,10 +106,15 @@ def read_encrypted_keys(directory: Path) -> _EncryptedKeys | None:
 
 
 def has_passphrase(directory: Path) -> bool:
-    """Return False also if the keys are lost."""
-    with contextlib.suppress(PadsumError):
-        return read_encrypted_keys(directory) is not None
-    return False
+    """Return whether any key file, even a damaged one, is encrypted. If none shows, PASSPHRASE_VARIABLE decides."""
+    paths = [get_credentials(directory / name).private_key_path for name in TLS_DIRECTORY_NAMES]
+    contents = []
+    for path in (directory / SIGNING_KEY_FILE_NAME, *paths):
+        with contextlib.suppress(OSError):
+            contents.append(path.read_bytes())
+    if any(content.startswith((b"{", _ENCRYPTED_TLS_KEY_NOTE)) for content in contents):
+        return True
+    return _get_passphrase_path() is not None and not any(b"PRIVATE KEY" in content for content in contents)
 
 
 def write_authority_keys(transaction: Transaction, directory: Path, keys: AuthorityKeys) -> None:

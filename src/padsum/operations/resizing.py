@@ -24,6 +24,7 @@ from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import Authority
 from padsum.operations.bundles import build_node_config, write_bundle
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, describe_problem, find_leader_status
+from padsum.operations.enrolment import read_request
 from padsum.operations.membership import create_unrevoked_keys, describe_key, revoke_member
 from padsum.operations.ports import PortAllocator
 from padsum.operations.transaction import Transaction
@@ -55,6 +56,12 @@ def request_five_coordinators(authority: Authority, specs: Sequence[CoordinatorS
             for identity, spec in zip(OPTIONAL_IDENTITIES, specs, strict=True):
                 if spec.address not in (None, address := federation.coordinators[identity.node_id].address):
                     raise ConfigError(f"{identity} is already at {address}; `padsum move-coordinator` changes that")
+                held_keys = {member.public_key for member in roster.coordinators if member.name == str(identity)}
+                if spec.request is not None and read_request(spec.request).signing_key not in held_keys:
+                    raise ConfigError(
+                        f'{identity} already has another key than request = "{spec.request}"; '
+                        "`padsum member replace-key` changes that"
+                    )
             _sign_count(transaction, authority, roster, MAX_COUNT)
             return []
         roster = _set_count(roster, federation, MAX_COUNT)

@@ -33,6 +33,7 @@ class Session(ssl.SSLObject):
 
     incoming: ssl.MemoryBIO
     peer_key: IssuedKey
+    records_expiry = True
 
     @property
     def peer_key_digest(self) -> bytes:
@@ -52,7 +53,8 @@ class Session(ssl.SSLObject):
         if refusal := self.find_refusal():
             raise ssl.SSLError(ssl.SSL_ERROR_SSL, refusal)
         _open_sessions.add(self)
-        _expiry_times[self.peer_key.name] = certificate.not_valid_after_utc
+        if self.records_expiry:
+            _expiry_times[self.peer_key.name] = certificate.not_valid_after_utc
 
     def find_refusal(self) -> str | None:
         key = self.peer_key

@@ -103,6 +103,7 @@ class _RenewingContext(ssl.SSLContext):
     """Reloads its credentials before a handshake if the certificate file has changed. Open connections go on."""
 
     sslobject_class: type[ssl.SSLObject] = Session
+    records_expiry = True
     _credentials: Credentials
     _file_version: tuple[int, int] | None = None
 
@@ -124,7 +125,7 @@ class _RenewingContext(ssl.SSLContext):
             except (ConfigError, OSError) as error:
                 logger.warning("keeping the previous certificate: %s", error)
         session = cast(Session, super().wrap_bio(incoming, *arguments, **options))
-        session.incoming = incoming
+        session.incoming, session.records_expiry = incoming, self.records_expiry
         return session
 
     def _read_file_version(self) -> tuple[int, int] | None:
@@ -143,9 +144,11 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext:
     return context
 
 
-def create_client_context(credentials: Credentials, *, check_hostname: bool = False) -> ssl.SSLContext:
+def create_client_context(
+    credentials: Credentials, *, check_hostname: bool = False, records_expiry: bool = True
+) -> ssl.SSLContext:
     """Without `check_hostname`, the caller must compare the peer's identity, as `connection.connect` does."""
     context = _RenewingContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = check_hostname
+    context.check_hostname, context.records_expiry = check_hostname, records_expiry
     context.set_credentials(credentials)
     return context

@@ -119,7 +119,8 @@ class EtcdProcess:
             self._revoked_serials, self._authority_count = get_revoked_etcd_serials(), get_authority_count()
             self._credentials = await asyncio.to_thread(prepare_etcd_credentials, self._config)
             write_durably(self._config.etcd_crl_path, build_revocation_list(self._revoked_serials))
-            context = create_client_context(self._credentials)
+            # etcd's certificate has the coordinator's name, and can be newer than the coordinator's own.
+            context = create_client_context(self._credentials, records_expiry=False)
             self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
             prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
 
