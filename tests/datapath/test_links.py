@@ -24,5 +24,5 @@ async def test_blob_on_a_congested_link_delays_only_its_own_job_and_a_change_of_
 
     decode = msgspec.msgpack.Decoder(list[Command] | BlobPart).decode
     frames = [decode(call.args[0][1]) for call in transport.writelines.call_args_list]
-    assert frames[2:4] == [[heartbeat], [small]]
+    assert (frames[0], frames[3]) == ([heartbeat], [small])
     assert frames[12:] == [[large], [resignation]]

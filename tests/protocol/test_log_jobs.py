@@ -6,7 +6,17 @@ from msgspec.structs import replace
 
 from padsum.protocol import log
 from padsum.protocol.errors import LogError
-from tests.protocol.test_log import JOB_ID, apply_bodies, close_round, extend_log, save_round
+from padsum.protocol.roster import sign_roster
+from tests.protocol.test_log import (
+    JOB_ID,
+    ROSTER,
+    SIGNER,
+    abandon_round,
+    apply_bodies,
+    close_round,
+    extend_log,
+    save_round,
+)
 
 
 def add_job(job_id, status="running", **summary):
@@ -41,6 +51,39 @@ def test_state_keeps_all_unfinished_jobs_but_only_the_last_ended_ones(model_byte
     assert state.version == log.ModelVersion(2, state.index, b"model")
     with pytest.raises(LogError, match="already been started"):
         extend_log(state, add_job(ended_ids[0]))
+
+
+def queue_large_jobs(job_ids, cluster_version):
+    roster = sign_roster(replace(ROSTER, cluster_version=cluster_version), SIGNER)
+    starts = (add_job(job_id, "queued", model_bytes=log.MAX_ENDED_MODEL_BYTES // 2) for job_id in job_ids)
+    return apply_bodies(log.RosterChanged(roster), log.RoundsReserved(4, 100), *starts)
+
+
+def change_status(state, job_id, status):
+    return extend_log(state, log.JobChanged(status, b"model", False, job_id))
+
+
+def finish_job(state, job_id, round_id):
+    return extend_log(state, close_round(round_id, job_id), replace(save_round(round_id, job_id=job_id), is_last=True))
+
+
+@pytest.mark.parametrize(("cluster_version", "ended_count"), [(1, 10), (2, 3)])
+def test_draining_queue_keeps_only_the_last_ended_jobs(cluster_version, ended_count):
+    state = queue_large_jobs(job_ids := [f"e{index}" for index in range(10)], cluster_version)
+    for round_id, job_id in enumerate(job_ids, 1):
+        state = finish_job(change_status(state, job_id, "running"), job_id, round_id)
+    assert list(state.jobs) == [JOB_ID, *job_ids[-ended_count:]]
+
+
+def test_stops_evict_neither_an_extendable_job_nor_the_highest_version_or_round_id():
+    state = queue_large_jobs(job_ids := [f"e{index}" for index in range(10)], cluster_version=2)
+    for job_id in job_ids[:3]:
+        state = change_status(state, job_id, "running")
+    state = extend_log(finish_job(finish_job(state, "e0", 1), "e1", 2), abandon_round(3, "e2"))
+    for job_id in ["e1", "e2", *job_ids[:2:-1]]:
+        previous, state = state, change_status(state, job_id, "stopped")
+        assert state.version.position >= previous.version.position
+    assert (list(state.jobs), state.last_round_id) == ([JOB_ID, "e0", "e1", "e2", "e3", "e4", "e9"], 3)
 
 
 @pytest.mark.xfail(strict=True, reason="the state keeps the privacy costs of every ended job")

@@ -89,3 +89,15 @@ def test_withdrawn_frame_ends_at_once_and_frees_its_slot(sent_record_count):
     receiver.receive_data(pop_bytes(sender))
     assert set(receiver.frames) == {LARGE_FRAME[::2], LARGE_FRAME[1::2]}
     assert (sender.unsent_bytes, receiver.is_receiving) == (0, False)
+
+
+def test_urgent_frames_of_more_streams_than_slots_do_not_deadlock_with_the_frames_that_they_overtake():
+    sender, receiver = create_pair()
+    streams = list(map(str, range(2 * SLOT_COUNT)))
+    for is_urgent in (False, True):
+        for stream in streams:
+            sender.queue_frame(LARGE_FRAME, is_urgent, stream=stream)
+        receiver.receive_data(pop_bytes(sender, 2 * SLOT_COUNT))
+    sender.queue_frame(LARGE_FRAME[::2], stream="")
+    receiver.receive_data(pop_bytes(sender))
+    assert list(receiver.frames) == [LARGE_FRAME[::2], *[LARGE_FRAME] * 2 * len(streams)]

@@ -11,8 +11,10 @@ from padsum.errors import PadsumError
 from padsum.operations.provision import provision_federation
 from padsum.transport import rpc
 from padsum.transport.connection import Connection
+from padsum.transport.framing import FrameParser
 from padsum.transport.rpc import NotLeaderError, RemoteError, RpcClient, RpcUnavailableError, serve_requests
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
+from tests.transport.test_connection import encode_frame, open_connection
 
 TIMEOUT_S = 30.0
 SERVER_IDENTITY = Identity("coordinator", "0")
@@ -123,3 +125,24 @@ async def test_transfer_times_out_only_without_incoming_bytes(client):
     assert await client.transfer(Request("echo"), str, TIMEOUT_S) == "echo"
     with pytest.raises(RpcUnavailableError):
         await client.transfer(Request("wait"), str, 0.01)
+
+
+async def test_large_replies_wait_until_the_connection_has_room(monkeypatch):
+    async def handle_request(_):
+        return reply
+
+    reply, parser, call_ids = bytes(2**18), FrameParser(lambda: 2**30), range(1, 9)
+    monkeypatch.setattr("padsum.transport.connection.MAX_UNSENT_BYTES", len(reply))
+    monkeypatch.setattr("padsum.transport.connection.HIGH_WATER_BYTES", len(reply) // 4, raising=False)
+    connection, transport = open_connection()
+    transport.writelines.side_effect = lambda parts: parser.receive_data(b"".join(parts))
+    connection.pause_writing()
+    for call_id in call_ids:
+        connection.data_received(encode_frame(msgspec.msgpack.encode((call_id, None, Request("read")))))
+    server = asyncio.create_task(serve_requests(connection, Request, handle_request))
+    for step in (connection.resume_writing, connection.abort):
+        for _ in range(20):
+            await asyncio.sleep(0)
+        step()
+    await server
+    assert list(map(msgspec.msgpack.decode, parser.frames)) == [[call_id, None, reply] for call_id in call_ids]

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 from itertools import groupby
 from typing import Any, Generic, TypeVar
 
@@ -13,6 +14,8 @@ from padsum.protocol.messages import BlobPart
 from padsum.transport.connection import Connection, ConnectionClosedError
 
 MAX_BATCH_BYTES = 2**20
+# A new term or roster must follow all queued blobs. After this time, a new connection is the faster way to it.
+BARRIER_TIMEOUT_S = 3.0
 # A plan's policy raises ConfigError, and invalid UTF-8 raises a ValueError.
 _DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError)
 
@@ -60,14 +63,21 @@ class RemoteLink(Generic[Outgoing, Incoming]):
                 loop.call_later(delay_s, self._flush_batch) if delay_s > 0 else loop.call_soon(self._flush_batch)
             )
 
-    def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
-        self._connection.send(msgspec.msgpack.encode([message]), is_urgent, stream=get_stream(message))
+    def send_separately(self, message: Outgoing, is_urgent: bool, job_id: str = "") -> None:
+        frame = msgspec.msgpack.encode([message])
+        self._connection.allow_backlog(len(frame), job_id)
+        self._connection.send(frame, is_urgent, stream=get_stream(message))
+
+    def relay(self, message: Outgoing, on_sent: Callable[[], None]) -> None:
+        self._flush_batch()
+        stream = get_stream(message)
+        self._connection.send(msgspec.msgpack.encode([message]), stream is None, stream=stream, on_sent=on_sent)
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
         self._flush_batch()
         for part, frame in frames:
-            self._connection.allow_backlog(part.size_bytes)
-            self._connection.send(frame, self._is_urgent, stream=part.job_id)
+            self._connection.allow_backlog(part.size_bytes, part.job_id)
+            self._connection.send(frame, stream=part.job_id)
 
     def abort(self, reason: str) -> None:
         self._connection.abort(reason)
@@ -113,8 +123,12 @@ class LocalLink(Generic[Outgoing, Incoming]):
             self.peer.received_bytes += 1
             self.peer._readable.set()
 
-    def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
+    def send_separately(self, message: Outgoing, is_urgent: bool, job_id: str = "") -> None:
         self.send(message)
+
+    def relay(self, message: Outgoing, on_sent: Callable[[], None]) -> None:
+        self.send(message)
+        on_sent()
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
         for frame in frames:
@@ -139,11 +153,12 @@ CoordinatorEnd = RemoteLink[Command, Notice] | LocalLink[Command, Notice]
 
 
 def open_aggregator_end(connection: Connection) -> AggregatorEnd:
-    """Its batches overtake the partial sums."""
+    """Its batches overtake the partial sums and the large responses."""
     return RemoteLink(connection, _command_decoder, is_urgent=True)
 
 
 def open_coordinator_end(connection: Connection) -> CoordinatorEnd:
+    connection.barrier_timeout_s = BARRIER_TIMEOUT_S
     return RemoteLink(connection, _notice_decoder, is_urgent=False)
 
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 
 from cryptography import x509
 
-from padsum.aggregator.links import AggregatorEnd, open_aggregator_end
+from padsum.aggregator.links import BARRIER_TIMEOUT_S, AggregatorEnd, open_aggregator_end
 from padsum.clock import get_monotonic_time
 from padsum.datapath.aggregator import Aggregator
 from padsum.datapath.messages import StartRound
@@ -24,7 +24,7 @@ from padsum.transport.tls import Address, Identity
 LARGE_FRAME_BYTES = 2**21
 # A drain waits for the active rounds to end, which takes this long only with very slow hospitals.
 DRAIN_TIMEOUT_S = 20.0
-DRAIN_CHECK_INTERVAL_S = 0.05
+CHECK_INTERVAL_S = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +54,7 @@ class AggregatorService:
         aggregator, deadline = self.aggregator, get_monotonic_time() + DRAIN_TIMEOUT_S
         aggregator.is_draining = True
         while not aggregator.can_stop and get_monotonic_time() < deadline:
-            await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
+            await asyncio.sleep(CHECK_INTERVAL_S)
 
     def get_metrics(self) -> dict[str, float]:
         aggregator = self.aggregator
@@ -71,10 +71,15 @@ class AggregatorService:
         expires_at = get_peer_expiry_times().get(str(connection.peer))
         certificate = connection.get_peer_certificate()
         key_digest = compute_key_digest(x509.load_der_x509_certificate(certificate)) if certificate else b""
+        connection.barrier_timeout_s = BARRIER_TIMEOUT_S
         hospital = self.aggregator.add_connection(connection.peer.node_id, connection, expires_at, key_digest)
         try:
             while True:
                 frame = await connection.receive()
+                while not self.aggregator.has_room(hospital, len(frame)):
+                    if connection.close_reason is not None:
+                        raise ConnectionClosedError(connection.close_reason)
+                    await asyncio.sleep(CHECK_INTERVAL_S)
                 if len(frame) >= LARGE_FRAME_BYTES:
                     # Uploads arrive together. Decoding all in one iteration would delay this process's heartbeats.
                     async with self._large_frame_lock:

@@ -218,6 +218,9 @@ class InterceptedChannel:
         if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
             self._channel.send(filtered_frame, is_urgent, check, stream)
 
+    def allow_backlog(self, size_bytes: int, job_id: str) -> None:
+        self._channel.allow_backlog(size_bytes, job_id)
+
     async def receive(self) -> bytes:
         while not self._is_aborted:
             try:

@@ -5,6 +5,7 @@ blobs. Its connections outlive a change of leader. It keeps nothing that a resta
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -43,7 +44,9 @@ SESSION_BEACON_INTERVAL_S = ROUTE_TIMEOUT_S / 3
 MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
 # While an upload is being added, its job's later messages may take this many times the frame limit.
+# So may a hospital's large messages that wait for the link to the leader.
 MAX_QUEUED_FRAME_COUNT = 4
+LARGE_MESSAGE_BYTES = 2**17
 # A hospital probes each of its connections every 5 s. The leader decides when a session has timed out.
 PRESENCE_TIMEOUT_S = 12.0
 # A hospital whose connections keep breaking opens the next one within this time.
@@ -67,7 +70,7 @@ class HospitalChannel(Protocol):
 
     def send(self, frame: bytes, is_urgent: bool = False, *, stream: str | None = None) -> None: ...
 
-    def allow_backlog(self, size_bytes: int) -> None: ...
+    def allow_backlog(self, size_bytes: int, job_id: str) -> None: ...
 
     def close(self, reason: str) -> None: ...
 
@@ -123,6 +126,8 @@ class _Attachment:
     blobs: dict[tuple[str, bytes], list[BlobFrame]] = field(default_factory=dict)
     # By job ID: the requests for the blob whose parts are arriving.
     blob_requests: dict[str, list[messages.SendBlob]] = field(default_factory=dict)
+    # By hospital ID: the size of its large messages in the link's queue.
+    relayed_bytes: Counter[int] = field(default_factory=Counter)
     is_released: bool = False
 
 
@@ -188,6 +193,12 @@ class Aggregator:
             for item in self.connections.values()
             if item.meter.silence_s < PRESENCE_TIMEOUT_S and (coordinator_id is None or name in item.route_names)
         )
+
+    def has_room(self, connection: HospitalConnection, frame_bytes: int) -> bool:
+        """Return whether `handle_frame` may get that frame now, or the link to the leader must drain first."""
+        if self._attachment is None or frame_bytes <= LARGE_MESSAGE_BYTES:
+            return True
+        return self._attachment.relayed_bytes[connection.hospital_id] < MAX_QUEUED_FRAME_COUNT * self.get_frame_limit()
 
     def add_connection(
         self,
@@ -290,6 +301,7 @@ class Aggregator:
             messages.Traffic({}, []),
             0,
         )
+        relayed_bytes = Counter[int]() if self._attachment is None else self._attachment.relayed_bytes
         for connection_id, connection in self.connections.items():
             channel = connection.channel
             silence_s = connection.meter.measure_silence(channel.received_bytes, tick_s)
@@ -297,7 +309,7 @@ class Aggregator:
                 session_count += 1
                 if silence_s:
                     traffic.silences_s[connection_id] = silence_s
-                if channel.is_receiving or connection.queued_messages:
+                if channel.is_receiving or connection.queued_messages or relayed_bytes[connection.hospital_id]:
                     traffic.sending_ids.append(connection_id)
             elif silence_s >= IDLE_TIMEOUT_S:
                 channel.abort(f"no byte in {IDLE_TIMEOUT_S:g} s")
@@ -344,7 +356,7 @@ class Aggregator:
         self._update_beacon()
 
     def _update_beacon(self) -> None:
-        """Beacons keep their order with the leader's messages, so none of an earlier term follows a new beacon."""
+        """The beacon of a new term is a barrier, so that no message of an earlier term follows it."""
         stall_timeout_s = 0 if self._attachment is None else self._attachment.uplink.stall_timeout_s
         own_version = self._get_roster().roster.version
         beacon = Beacon(
@@ -357,9 +369,10 @@ class Aggregator:
             own_version,
         )
         if beacon != self._beacon:
+            stream = "" if (beacon.term, beacon.leader_id) == (self._beacon.term, self._beacon.leader_id) else None
             self._beacon, frame = beacon, encode_message(beacon)
             for connection in self.connections.values():
-                connection.channel.send(frame)
+                connection.channel.send(frame, stream=stream)
 
     def _execute_command(
         self, attachment: _Attachment, command: messages.SessionCommand | messages.RoundCommand | BlobFrame
@@ -405,9 +418,9 @@ class Aggregator:
 
     def _send_parts(self, request: messages.SendBlob, frames: list[BlobFrame]) -> None:
         for channel in self._find_channels(request.connection_ids):
-            channel.allow_backlog(frames[0].part.size_bytes)
             for part, frame in frames:
                 if part.offset >= request.offset:
+                    channel.allow_backlog(part.size_bytes, part.job_id)
                     channel.send(frame, stream=part.job_id)
 
     def _relay_message(
@@ -420,7 +433,7 @@ class Aggregator:
             if queue.size_bytes > (limit_bytes := MAX_QUEUED_FRAME_COUNT * self.get_frame_limit()):
                 connection.channel.abort(f"more than {limit_bytes} bytes follow an upload that is being added")
         elif not (isinstance(message, Upload) and message.payload and attachment.configuration.adds_uploads):
-            attachment.uplink.link.send(messages.Received(*source, message), size_bytes)
+            _send_to_leader(attachment, messages.Received(*source, message), size_bytes)
         elif message.round_id in attachment.rounds:
             self._add_upload(attachment, connection, message, size_bytes)
         else:
@@ -441,7 +454,7 @@ class Aggregator:
             if is_valid:
                 attachment.uplink.link.send(messages.UploadAdded(*source, replace(upload, payload=b"")))
             else:
-                attachment.uplink.link.send(messages.Received(*source, upload), size_bytes)
+                _send_to_leader(attachment, messages.Received(*source, upload), size_bytes)
             for item in queue.items:
                 self._relay_message(attachment, connection, *item)
 
@@ -452,7 +465,7 @@ class Aggregator:
     ) -> None:
         if attachment is self._attachment:
             notice = messages.PartialSum(request.round_id, request.sender_ids, encoded_sum)
-            attachment.uplink.link.send_separately(notice, False)
+            attachment.uplink.link.send_separately(notice, False, attachment.rounds.find_job_id(request) or "")
 
     def _check_membership(self, connection: HospitalConnection, roster: SignedRoster) -> bool:
         if reason := roster.find_refusal(connection.hospital_id, connection.key_digest):
@@ -466,3 +479,12 @@ class Aggregator:
         connection.refusal_count += 1
         if connection.refusal_count >= MAX_REFUSAL_COUNT:
             connection.channel.close(reason)
+
+
+def _send_to_leader(attachment: _Attachment, notice: messages.Received, size_bytes: int) -> None:
+    if size_bytes <= LARGE_MESSAGE_BYTES:
+        attachment.uplink.link.send(notice, size_bytes)
+        return
+    sizes_bytes = {notice.hospital_id: size_bytes}
+    attachment.relayed_bytes.update(sizes_bytes)
+    attachment.uplink.link.relay(notice, partial(attachment.relayed_bytes.subtract, sizes_bytes))

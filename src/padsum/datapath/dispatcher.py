@@ -77,6 +77,8 @@ class _Attachment:
     aggregator: AggregatorLink
     configuration: messages.Configure | None = None
     hospital_ids: dict[int, int] = field(default_factory=dict)  # by connection ID
+    # The connections of those that have yet to get their first SessionAccepted.
+    new_connection_ids: set[int] = field(default_factory=set)
     job_ids: dict[int, str] = field(default_factory=dict)  # by round ID
     blob_keys: set[tuple[str, bytes]] = field(default_factory=set)  # job ID and digest
     traffic: messages.Traffic = field(default_factory=lambda: messages.Traffic({}, []))
@@ -251,9 +253,15 @@ class Dispatcher:
         for session in sessions:
             connection_ids.setdefault(session.attachment, []).append(session.connection_id)
         frame = encode_message(message)
-        stream = None if isinstance(message, SessionAccepted | Redirect) else job_id
         for attachment, group in connection_ids.items():
-            attachment.aggregator.link.send(messages.Deliver(group, frame, stream), len(frame))
+            if not isinstance(message, SessionAccepted):
+                command = messages.Deliver(group, frame, job_id)
+            elif attachment.new_connection_ids.issuperset(group):
+                attachment.new_connection_ids.difference_update(group)
+                command = messages.DeliverFirst(group, frame)
+            else:
+                command = messages.Deliver(group, frame)
+            attachment.aggregator.link.send(command, len(frame))
 
     def request_partial_sums(self, round_id: int, sender_ids: Mapping[int, tuple[int, ...]]) -> None:
         """`sender_ids` is by aggregator ID."""
@@ -331,18 +339,18 @@ class Dispatcher:
             previous is None
             and (target_name := self._find_target(hospital_id, aggregator.name, now)) != aggregator.name
         ):
-            aggregator.link.send(messages.Deliver([connection_id], encode_message(self._build_redirect(target_name))))
+            frame = encode_message(self._build_redirect(target_name))
+            aggregator.link.send(messages.Deliver([connection_id], frame, ""))
             return
         try:
             self._leader.handle_hello(hospital_id, hello, now)
         except ProtocolError as error:
             aggregator.link.send(messages.Refuse(connection_id, truncate_text(error)))
             return
-        if previous is not None:
-            del previous.attachment.hospital_ids[previous.connection_id]
-            if (previous.attachment, previous.connection_id) != (attachment, connection_id):
-                command = messages.EndConnection(previous.connection_id, "replaced by a newer session")
-                previous.attachment.aggregator.link.send(command)
+        if connection_id not in attachment.hospital_ids:
+            attachment.new_connection_ids.add(connection_id)
+            if previous is not None:
+                self._remove_session(hospital_id, "replaced by a newer session")
         blob_offsets = {"": hello.blob_offsets} | {item.job_id: item.blob_offsets for item in hello.subscriptions}
         self._sessions[hospital_id] = _Session(attachment, connection_id, hello, blob_offsets, request.key_digest)
         attachment.hospital_ids[connection_id] = hospital_id
@@ -351,11 +359,15 @@ class Dispatcher:
         self._update_aggregator(attachment, now)
 
     def _end_session(self, hospital_id: int, now: float, reason: str | None = None) -> None:
+        self._remove_session(hospital_id, reason)
+        self._leader.handle_disconnect(hospital_id, now)
+
+    def _remove_session(self, hospital_id: int, reason: str | None) -> None:
         session = self._sessions.pop(hospital_id)
         del session.attachment.hospital_ids[session.connection_id]
+        session.attachment.new_connection_ids.discard(session.connection_id)
         if reason is not None:
             session.attachment.aggregator.link.send(messages.EndConnection(session.connection_id, reason))
-        self._leader.handle_disconnect(hospital_id, now)
 
     def _handle_message(
         self, hospital_id: int, message: HospitalMessage, now: float, aggregator_id: int | None

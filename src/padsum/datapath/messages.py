@@ -1,5 +1,6 @@
 """The messages on the link between an aggregator and a coordinator. A frame is a list of them, or one BlobPart."""
 
+from collections.abc import Callable
 from datetime import datetime
 from typing import Annotated, NamedTuple, Protocol, TypeVar
 
@@ -9,7 +10,7 @@ from padsum.compatibility import CLUSTER_VERSION
 from padsum.protocol.messages import BlobPart, Hello, HospitalMessage
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import SignedRoster
-from padsum.protocol.round_messages import Text, Upload
+from padsum.protocol.round_messages import Response, Text, Upload
 
 HospitalId = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 
@@ -48,6 +49,10 @@ class Deliver(_Message, frozen=True):
     connection_ids: list[int]
     frame: bytes
     job_id: Text | None = None
+
+
+class DeliverFirst(Deliver, frozen=True, tag="Deliver"):
+    """A Deliver for connections without any earlier one, which need not wait for the jobs' blobs on the link."""
 
 
 class SendBlob(_Message, frozen=True):
@@ -181,13 +186,18 @@ Outgoing = TypeVar("Outgoing", contravariant=True)
 
 
 def get_stream(message: object) -> str | None:
-    """Return the stream within which a link keeps the order of `message`. None orders it among all messages."""
+    """Return the stream within which a link keeps the order of `message`. None orders it among all messages.
+
+    No later message overtakes one of the empty stream.
+    """
     match message:
+        case DeliverFirst() | Configure() | UpdateRoster() | Release():
+            return ""
         case Deliver() | SendBlob() | DropBlob() | EndRound():
             return message.job_id
         case StartRound(plan):
             return plan.job_id
-        case PartialSum(round_id):
+        case PartialSum(round_id) | Received(message=Response(round_id=round_id)):
             return str(round_id)
         case Refuse() | EndConnection() | LinkState(is_repeated=True):
             return ""
@@ -205,8 +215,14 @@ class Link(Protocol[Outgoing]):
     def send(self, message: Outgoing, size_bytes: int = 0) -> None:
         """Messages keep their order by `get_stream`. `size_bytes` lets a batch end before it grows large."""
 
-    def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
+    def send_separately(self, message: Outgoing, is_urgent: bool, job_id: str = "") -> None:
         """An urgent message may overtake the batches, and any other may be overtaken by them."""
+
+    def relay(self, message: Outgoing, on_sent: Callable[[], None]) -> None:
+        """Send a hospital's large message after the batches so far. If it has a stream, later ones may overtake it.
+
+        The caller limits the bytes for which `on_sent` has yet to run.
+        """
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
         """The parts follow their job's messages so far."""

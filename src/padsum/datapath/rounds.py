@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable
 from typing import NamedTuple
 
+from padsum.datapath.messages import GetPartialSum
 from padsum.errors import PadsumError
 from padsum.masking.coder import RoundCoder
 from padsum.masking.layout import build_scheme
@@ -45,7 +46,7 @@ class AggregatorRounds:
     def end_round(self, round_id: int) -> None:
         self._rounds.pop(round_id, None)
 
-    def find_job_id(self, message: HospitalMessage) -> str | None:
+    def find_job_id(self, message: HospitalMessage | GetPartialSum) -> str | None:
         """Return the job that the message names, directly or by one of these rounds."""
         round_ = self._rounds.get(getattr(message, "round_id", 0))
         return getattr(message, "job_id", None) if round_ is None else round_.plan.job_id

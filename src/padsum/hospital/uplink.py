@@ -36,12 +36,15 @@ from padsum.protocol.round_messages import Abandon, Response, Upload
 from padsum.transport.connection import Channel, Connector
 from padsum.transport.dialer import Dialer
 from padsum.transport.proxy import find_proxy
+from padsum.transport.records import CHUNK_BYTES
 from padsum.transport.send_queue import SendCheck
 from padsum.transport.tls import Address, Identity
 
 # The routes are checked less often in a session whose heartbeats are as rare: with paced rounds or a large roster.
 TICK_S = 0.25
 SLOW_TICK_S = 0.4
+# Messages in parts share one stream, because the leader assembles one upload and one response at a time.
+PARTS_STREAM = "parts"
 
 
 class Session(Protocol):
@@ -135,13 +138,17 @@ class Uplink:
             self._channels[self._name].send(frame, is_urgent, check, stream)
 
     def send_masked(self, message: Upload | Response, frame: bytes, check: SendCheck, job_id: str) -> None:
-        """On a slow line, the messages of earlier rounds must not queue behind an upload."""
+        """A response overtakes the upload of its job's next round, and only a small one overtakes other jobs."""
         if self._name in self._channels:
             self._masked_round_ids.add(message.round_id)
             self._masked_sent_at = get_monotonic_time()
+            is_response = isinstance(message, Response)
             for item in self._splitter.build_frames(message, frame):
-                # Uploads in parts share one stream, because the leader assembles one at a time.
-                self.send(item, isinstance(message, Response), check, job_id if item is frame else "")
+                stream: str | None = job_id if item is frame else PARTS_STREAM
+                if is_response and item is frame and len(frame) <= CHUNK_BYTES:
+                    stream = None
+                self._channels[self._name].allow_backlog(len(frame), job_id)
+                self.send(item, is_response, check, stream)
 
     async def run(self) -> None:
         while True:

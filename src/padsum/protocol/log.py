@@ -20,8 +20,8 @@ from padsum.protocol.signing import Signer, compute_digest, encode_canonically, 
 
 JobStatus = Literal["queued", "running", "paused", "stopped"]
 ENTRY_FORMAT_VERSION: Final = 2
-# A new job leaves this many ended jobs in the state, with models of this size together. Coordinators keep those in
-# memory, so that a hospital that was absent still gets them.
+# A job's start or stop leaves this many ended jobs in the state, with models of this size together. Coordinators keep
+# those in memory, so that a hospital that was absent still gets them.
 MAX_ENDED_JOB_COUNT: Final = 32
 MAX_ENDED_MODEL_BYTES: Final = 128 * 2**20
 MAX_UNFINISHED_JOB_COUNT: Final = 960
@@ -393,7 +393,7 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def version(self) -> ModelVersion:
-        """The highest version that any job has had. A job leaves `jobs` only for a new one, with a higher version."""
+        """The highest version that any job has had. A job leaves `jobs` only while another has a higher version."""
         return max((job.version for job in self.jobs.values()), key=lambda item: item.position, default=ModelVersion())
 
     @property

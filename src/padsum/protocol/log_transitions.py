@@ -37,6 +37,8 @@ from padsum.protocol.log import (
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 MAX_JOB_IMPORT_COUNT = 16
+# Before this cluster version, only a submission evicts ended jobs.
+EVICTION_CLUSTER_VERSION = 2
 
 
 def apply_entry(state: LogState, entry: Entry) -> LogState:
@@ -59,9 +61,9 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
         case RoundAbandoned():
             return _apply_abandoned_round(state, entry, body)
         case JobChanged():
-            return _apply_job_change(state, entry, body)
+            return _evict_closed_jobs(_apply_job_change(state, entry, body), body.job_id)
         case JobScheduled():
-            return _apply_schedule(state, entry, body)
+            return _evict_closed_jobs(_apply_schedule(state, entry, body), body.job_id)
         case CostsMigrated(costs):
             return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
         case RosterChanged(signed_roster):
@@ -146,6 +148,23 @@ def _add_job(state: LogState, entry: Entry, body: JobChanged) -> LogState:
         jobs=jobs | {body.job_id: JobState(version=ModelVersion(round_id), last_round_id=state.last_round_id)},
         privacy_costs=state.privacy_costs.end_jobs(evicted_ids, "closed"),
     )
+
+
+def _evict_closed_jobs(state: LogState, changed_id: str) -> LogState:
+    """Keep the jobs that can be extended or that a recovery has ended, and those from which `state` derives a value."""
+    if state.signed_roster is None or state.signed_roster.roster.cluster_version < EVICTION_CLUSTER_VERSION:
+        return state
+    jobs, costs = state.jobs, state.privacy_costs.jobs
+    evicted_ids = {key for key in _select_evicted_ids(state) if key in costs and costs[key].state == "closed"}
+    if not evicted_ids:
+        return state
+    evicted_ids -= {
+        changed_id,
+        state.latest_job_id,
+        max(jobs, key=lambda job_id: jobs[job_id].version.position),
+        max(reversed(jobs), key=lambda job_id: jobs[job_id].last_round_id),
+    }
+    return replace(state, jobs={job_id: job for job_id, job in jobs.items() if job_id not in evicted_ids})
 
 
 def _select_evicted_ids(state: LogState) -> list[str]:

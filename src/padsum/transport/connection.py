@@ -23,8 +23,10 @@ from padsum.transport.tls import Address, Identity, IdentityError, get_peer_iden
 # A model of 100 million parameters with Adam's state, a control variate and its best version takes 2 GB. The aggregate
 # that is replicated with it takes up to 300 MB.
 MAX_FRAME_BYTES = 3 * 2**30
-# The limit on queued bytes, in addition to twice the largest frame so far.
+# The limit on queued bytes, in addition to twice the largest message so far, or twice that of each job in the queue.
 MAX_UNSENT_BYTES = 256 * 2**20
+# `send_when_writable` lets a large frame wait while the queue has more than this.
+HIGH_WATER_BYTES = 64 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 # TLS makes a record of each part of a write. Up to this size, joining the parts costs less than a second record.
 MAX_JOINED_BYTES = 2**14
@@ -61,6 +63,8 @@ class Channel(Protocol):
         self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
     ) -> None: ...
 
+    def allow_backlog(self, size_bytes: int, job_id: str) -> None: ...
+
     async def receive(self) -> bytes: ...
 
     def abort(self) -> None: ...
@@ -81,14 +85,21 @@ class Connection(asyncio.Protocol):
     ) -> None:
         self.framing = FrameParser(lambda: get_frame_limit(self.peer))
         self.close_reason: str | None = None
+        # If one job's frames keep a barrier, and so all other jobs, waiting for this long, the connection ends.
+        self.barrier_timeout_s: float | None = None
+        self._barrier_timer: asyncio.TimerHandle | None = None
         self._on_open = on_open
         self._queue = SendQueue()
         self._transport: asyncio.Transport
         self._readable = asyncio.Event()
+        self._writable = asyncio.Event()
         self._is_reading_paused = False
         self._is_writing_paused = False
         self._burst_bytes = 0
-        self._max_frame_bytes = 0
+        self._max_message_bytes = 0
+        # By job ID, the largest message since the queue was last empty, and the sum of those.
+        self._job_message_bytes: dict[str, int] = {}
+        self._total_message_bytes = 0
         self._peer_certificate = b""
         self._tls_socket: socket.socket | None = None
 
@@ -103,7 +114,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def has_backlog(self) -> bool:
-        return self._queue.unsent_bytes > 0
+        return self._queue.has_frames
 
     @property
     def _can_write(self) -> bool:
@@ -114,28 +125,48 @@ class Connection(asyncio.Protocol):
         return self._peer_certificate
 
     def send(
-        self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None, stream: str | None = None
+        self,
+        frame: bytes,
+        is_urgent: bool = False,
+        check: SendCheck | None = None,
+        stream: str | None = None,
+        on_sent: Callable[[], None] | None = None,
     ) -> None:
         """Queue `frame` without blocking, in the order that SendQueue describes.
 
+        A caller with `on_sent` limits its own frames, which therefore do not count towards MAX_UNSENT_BYTES.
         On a closed connection this does nothing; `receive` reports the closure.
         """
         if self.close_reason is not None or self._transport.is_closing():
             return
-        limit_bytes = MAX_UNSENT_BYTES + 2 * self._max_frame_bytes
+        limit_bytes = MAX_UNSENT_BYTES + 2 * max(self._max_message_bytes, self._total_message_bytes)
         if self._queue.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
-            self.abort(f"more than {limit_bytes} bytes are unsent")
+            self._abort_with_warning(f"more than {limit_bytes} bytes are unsent")
             return
-        if self._can_write and not (self._queue.has_frames or check) and len(frame) <= CHUNK_BYTES:
+        if self._can_write and not (self._queue.has_frames or check or on_sent) and len(frame) <= CHUNK_BYTES:
             self._write_record(build_record(RecordKind.FRAME, 0, frame))
             return
-        self.allow_backlog(len(frame))
-        self._queue.queue_frame(frame, is_urgent, check, stream)
+        self._max_message_bytes = max(self._max_message_bytes, len(frame))
+        self._queue.queue_frame(frame, is_urgent, check, stream, on_sent)
         self._write_records()
+        if self.barrier_timeout_s and self._barrier_timer is None and self._queue.has_blocked_barrier:
+            reason = f"a job's data has delayed all other jobs for barrier_timeout_s={self.barrier_timeout_s:g}"
+            loop = asyncio.get_running_loop()
+            self._barrier_timer = loop.call_later(self.barrier_timeout_s, self._abort_with_warning, reason)
 
-    def allow_backlog(self, size_bytes: int) -> None:
-        """Announce a message of `size_bytes` that is sent as many small frames."""
-        self._max_frame_bytes = max(self._max_frame_bytes, size_bytes)
+    async def send_when_writable(self, frame: bytes) -> None:
+        """Like `send`, but a frame above CHUNK_BYTES waits until at most HIGH_WATER_BYTES are unsent."""
+        while len(frame) > CHUNK_BYTES and self._queue.unsent_bytes > HIGH_WATER_BYTES:
+            self._writable.clear()
+            await self._writable.wait()
+        self.send(frame)
+
+    def allow_backlog(self, size_bytes: int, job_id: str) -> None:
+        """Call this before each frame of a job's message of `size_bytes`, so that the jobs' limits add up."""
+        if (growth_bytes := size_bytes - self._job_message_bytes.get(job_id, 0)) > 0:
+            self._job_message_bytes[job_id] = size_bytes
+            self._total_message_bytes += growth_bytes
+            self._max_message_bytes = max(self._max_message_bytes, size_bytes)
 
     async def receive(self) -> bytes:
         """Return the next frame. Frames that arrived before a closure are still returned."""
@@ -211,8 +242,18 @@ class Connection(asyncio.Protocol):
     def _write_records(self, *, ignores_pause: bool = False) -> None:
         while (ignores_pause or self._can_write) and not self._transport.is_closing():
             if (record := self._queue.pop_record()) is None:
-                return
+                self._job_message_bytes.clear()
+                self._total_message_bytes = 0
+                break
             self._write_record(record)
+        self._handle_progress()
+
+    def _handle_progress(self) -> None:
+        if self._queue.unsent_bytes <= HIGH_WATER_BYTES:
+            self._writable.set()
+        if self._barrier_timer is not None and not self._queue.has_blocked_barrier:
+            self._barrier_timer.cancel()
+            self._barrier_timer = None
 
     def _write_record(self, record: Record) -> None:
         header, payload = record
@@ -229,6 +270,10 @@ class Connection(asyncio.Protocol):
         self._burst_bytes = 0
         self._write_records()
 
+    def _abort_with_warning(self, reason: str) -> None:
+        logger.warning("ending the connection to %s: %s", self.peer, reason)
+        self.abort(reason)
+
     def _refuse_frame(self, reason: str) -> None:
         logger.warning("closing a connection: %s", reason)
         self.send(b"")  # The header lets a peer with another protocol version name the mismatch too.
@@ -238,6 +283,7 @@ class Connection(asyncio.Protocol):
         self.close_reason, self._tls_socket = self.close_reason or reason, None
         self.framing.end_stream()
         self._queue = SendQueue()
+        self._handle_progress()
         self._readable.set()
 
 

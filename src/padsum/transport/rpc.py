@@ -197,7 +197,8 @@ async def serve_requests(
                 request = decoder.decode(envelope.content)
             except _DECODE_ERRORS as error:
                 raise PadsumError(f"malformed request: {error}") from None
-            connection.send(msgspec.msgpack.encode((envelope.call_id, None, await handle_request(request))))
+            frame = msgspec.msgpack.encode((envelope.call_id, None, await handle_request(request)))
+            await connection.send_when_writable(frame)
         except PadsumError as error:
             connection.send(msgspec.msgpack.encode((envelope.call_id, _Error(type(error).__name__, str(error)), None)))
         finally:

@@ -1,4 +1,4 @@
-"""Answers Hello and Subscribe messages, a bounded number in each poll."""
+"""Answers Hello and Subscribe messages, a bounded number in each poll, and bounded bytes in each session."""
 
 from collections import deque
 from collections.abc import Iterable, Mapping
@@ -8,6 +8,7 @@ from msgspec import UNSET
 from padsum.protocol.costs import PrivacyCosts, SiteCosts
 from padsum.protocol.leader.effects import Effect, Fence, Send, set_job_id
 from padsum.protocol.leader.job import JobCoordinator
+from padsum.protocol.leader.publisher import MAX_QUICK_CATCH_UP_BYTES
 from padsum.protocol.leader.sessions import Session
 from padsum.protocol.leader.shared import SharedState
 from padsum.protocol.log import Entry, LogState
@@ -17,6 +18,10 @@ from padsum.protocol.messages import JobRemoved, ModelSnapshot, SessionAccepted,
 MAX_TRANSFERS_PER_POLL = 16
 # The other answers are short.
 MAX_ANSWERS_PER_POLL = 1024
+# The catch-ups of one session take this much at a time, or else go one by one.
+CATCH_UP_WINDOW_BYTES = 128 * 2**20
+# No catch-up waits for one that is more than this many times as large.
+MAX_CATCH_UP_RATIO = 2
 
 
 class Acceptor:
@@ -30,6 +35,8 @@ class Acceptor:
         self._fenced_sessions: list[Session] | None = None
         # Without a job ID, the session itself awaits its answer.
         self._queue: deque[tuple[Session, str | None]] = deque()
+        # By hospital ID: the sessions with requests that wait for their catch-ups in progress.
+        self._waiting_sessions: dict[int, Session] = {}
         self._hashed_costs: tuple[PrivacyCosts, bytes] | None = None
 
     @property
@@ -59,13 +66,14 @@ class Acceptor:
     def poll(self, state: LogState) -> list[Effect]:
         effects: list[Effect] = []
         transfer_count = answer_count = 0
+        self._resume_sessions()
         while self._queue and transfer_count < MAX_TRANSFERS_PER_POLL and answer_count < MAX_ANSWERS_PER_POLL:
             session, job_id = self._queue.popleft()
             if self._sessions.get_session(session.hospital_id) is not session:
                 continue
             answer = self._accept_session(session, state) if job_id is None else self._answer(session, job_id, state)
             transfer_count += any(isinstance(item, Send) and _is_transfer(item.message) for item in answer)
-            answer_count += len(answer)
+            answer_count += len(answer) or 1
             effects += answer
         if self._fenced_sessions is None and self._unconfirmed_sessions:
             self._fenced_sessions, self._unconfirmed_sessions = list(self._unconfirmed_sessions.values()), {}
@@ -115,6 +123,9 @@ class Acceptor:
     def _answer(self, session: Session, job_id: str, state: LogState) -> list[Effect]:
         if job_id not in session.requests or (job_id in state.jobs and job_id not in self._jobs):
             return []
+        if job_id in self._jobs and not self._reserve_window(session, self._jobs[job_id], state):
+            self._waiting_sessions[session.hospital_id] = session
+            return []
         request = session.requests.pop(job_id)
         if job_id not in self._jobs:
             if (costs := state.privacy_costs.jobs.get(job_id)) and costs.select_site_costs(session.site_ids).listed_ids:
@@ -122,6 +133,41 @@ class Acceptor:
                 return []
             return [Send([session.hospital_id], JobRemoved(job_id), job_id)]
         return set_job_id(self._jobs[job_id].handle_request(session, request, state), job_id)
+
+    def _reserve_window(self, session: Session, job: JobCoordinator, state: LogState) -> bool:
+        """Return whether the requested catch-up of `job` may start now."""
+        steps = job.history.get_steps_since(session.requests[job.job_id].model_digest) if job.history else ()
+        size_bytes = state.jobs[job.job_id].model_bytes if steps is None else sum(len(item.aggregate) for item in steps)
+        if size_bytes <= MAX_QUICK_CATCH_UP_BYTES:
+            return True
+        self._release_window(session)
+        used_bytes = sum(item for item in session.catch_up_bytes.values() if item <= MAX_CATCH_UP_RATIO * size_bytes)
+        if used_bytes and used_bytes + size_bytes > CATCH_UP_WINDOW_BYTES:
+            return False
+        session.catch_up_bytes[job.job_id] = size_bytes
+        return True
+
+    def _release_window(self, session: Session) -> None:
+        """A catch-up ends with the hospital's Status, or with its subscription. The waiting requests then try again."""
+        ended_ids = [job_id for job_id in session.catch_up_bytes if not self._is_catching_up(session, job_id)]
+        for job_id in ended_ids:
+            del session.catch_up_bytes[job_id]
+        if ended_ids and session.hospital_id in self._waiting_sessions:
+            del self._waiting_sessions[session.hospital_id]
+            self._queue += [(session, job_id) for job_id in session.requests]
+
+    def _is_catching_up(self, session: Session, job_id: str) -> bool:
+        if job_id not in self._jobs or job_id in session.requests:
+            return False
+        subscription = self._jobs[job_id].subscriptions.by_hospital.get(session.hospital_id)
+        return subscription is not None and subscription.status is None
+
+    def _resume_sessions(self) -> None:
+        for hospital_id, session in list(self._waiting_sessions.items()):
+            if self._sessions.get_session(hospital_id) is session:
+                self._release_window(session)
+            else:
+                del self._waiting_sessions[hospital_id]
 
     def _select_active_ids(self, session: Session, state: LogState) -> tuple[int, ...]:
         """A closed round stays active while the leader is loading its job's model."""

@@ -60,6 +60,8 @@ class Session:
     has_duplicate_until: float = -math.inf
     # By job ID, those without an answer.
     requests: dict[str, Subscribe] = field(default_factory=dict)
+    # By job ID, the size of each large catch-up on which the hospital has yet to report.
+    catch_up_bytes: dict[str, int] = field(default_factory=dict)
     # The jobs that have left the log's state, and that the daemon has offered from its archive.
     archived_job_ids: set[str] = field(default_factory=set)
 
