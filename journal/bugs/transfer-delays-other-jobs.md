@@ -10,10 +10,10 @@ Responses were urgent at hospitals and aggregators, so all of their chunks prece
 **Fix.** The stream of the messages without a job now goes before the jobs' streams. Nothing overtakes such a message, which is all that most barriers needed.
 A new term and a roster change must also follow all earlier messages. If one waits for a job's data for 3 s, the connection ends, and the blob continues at its offset in the next one.
 A large response overtakes only its own job's upload, and an aggregator reports its hospital as sending until it has relayed it.
+The protocol has a fixed number of slots for frames above 128 KiB, which 15 large jobs could fill. Larger frames now leave some to smaller ones.
 
 **Cost.** A roster change or a new leader during a slow download costs that hospital 3 s and a new connection. On an aggregator's link, the blob starts again.
 
-**What remains.** A connection has 14 slots for frames above 128 KiB, which the protocol version fixes. While that many jobs or rounds have one in transit, a further one waits for the first to end; smaller frames and blobs do not.
-An upload that an aggregator forwards whole, because it is faulty or the aggregator is quarantined, still precedes that link's later messages: the leader attributes it to the data set that was last reported.
+**What remains.** An upload that an aggregator forwards whole, because it is faulty or the aggregator is quarantined, still precedes that link's later messages: the leader attributes it to the data set that was last reported.
 
 **Test.** `tests/datapath/test_flow_control.py`.

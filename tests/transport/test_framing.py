@@ -101,3 +101,13 @@ def test_urgent_frames_of_more_streams_than_slots_do_not_deadlock_with_the_frame
     sender.queue_frame(LARGE_FRAME[::2], stream="")
     receiver.receive_data(pop_bytes(sender))
     assert list(receiver.frames) == [LARGE_FRAME[::2], *[LARGE_FRAME] * 2 * len(streams)]
+
+
+def test_larger_frames_of_more_streams_than_slots_leave_a_slot_for_a_smaller_one():
+    sender, receiver = create_pair()
+    for index in range(2 * SLOT_COUNT):
+        sender.queue_frame(LARGE_FRAME, stream=str(index))
+    receiver.receive_data(pop_bytes(sender, 2 * SLOT_COUNT))
+    sender.queue_frame(small_frame := LARGE_FRAME[: CHUNK_BYTES + 1], stream="small")
+    receiver.receive_data(pop_bytes(sender))
+    assert list(receiver.frames) == [small_frame, *[LARGE_FRAME] * 2 * SLOT_COUNT]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from padsum.transport.records import CHUNK_BYTES, FRAME_SIZE, HEADER, SLOT_COUNT, Record, RecordKind, build_record
+from padsum.transport.slots import SlotPool
 
 # Returns whether the next record of a queued frame may be sent.
 SendCheck = Callable[[], bool]
@@ -34,12 +35,12 @@ class _Stream:
     def is_empty(self) -> bool:
         return not (self.urgent_frames or self.frames)
 
-    def select_frames(self, has_free_slot: bool) -> deque[_QueuedFrame]:
+    def select_frames(self, slots: SlotPool) -> deque[_QueuedFrame]:
         """An urgent frame that lacks a slot waits for the frame that it would overtake, which may hold the last one."""
         if not (self.urgent_frames and self.frames):
             return self.urgent_frames or self.frames
         first = self.urgent_frames[0]
-        lacks_slot = not has_free_slot and first.slot is None and len(first.data) > CHUNK_BYTES
+        lacks_slot = first.slot is None and len(first.data) > CHUNK_BYTES and not slots.has_slot(len(first.data))
         return self.frames if lacks_slot and self.frames[0].slot is not None else self.urgent_frames
 
 
@@ -57,8 +58,9 @@ class SendQueue:
         # Groups of barriers alternate with groups of streams. The first stream of the first group has the turn.
         self._groups: deque[OrderedDict[str | None, _Stream]] = deque()
         self._turn_bytes = 0
-        self._control_slots = [_CONTROL_SLOT]
-        self._free_slots = list(range(_CONTROL_SLOT + 1, SLOT_COUNT))
+        self._urgent_slots = SlotPool([_URGENT_SLOT])
+        self._control_slots = SlotPool([_CONTROL_SLOT])
+        self._stream_slots = SlotPool(range(_CONTROL_SLOT + 1, SLOT_COUNT))
 
     @property
     def has_frames(self) -> bool:
@@ -96,15 +98,14 @@ class SendQueue:
         """Return the next record to write, if there is one."""
         record = None
         while record is None and self._urgent_frames:
-            record = self._cut_record(self._urgent_frames, [_URGENT_SLOT])
+            record = self._cut_record(self._urgent_frames, self._urgent_slots)
         while record is None and self._groups:
             group = self._groups[0]
             name = CONTROL_STREAM if CONTROL_STREAM in group else next(iter(group))
             stream = group[name]
-            if name == CONTROL_STREAM:
-                record = self._cut_record(stream.select_frames(bool(self._control_slots)), self._control_slots)
-            else:
-                record = self._cut_record(stream.select_frames(bool(self._free_slots)), self._free_slots)
+            slots = self._control_slots if name == CONTROL_STREAM else self._stream_slots
+            record = self._cut_record(stream.select_frames(slots), slots)
+            if name != CONTROL_STREAM:
                 self._turn_bytes += CHUNK_BYTES if record is None else HEADER.size + len(record[1])
                 if stream.is_empty or self._turn_bytes >= CHUNK_BYTES:
                     self._turn_bytes = 0
@@ -115,7 +116,7 @@ class SendQueue:
                 self._groups.popleft()
         return record
 
-    def _cut_record(self, frames: deque[_QueuedFrame], free_slots: list[int]) -> Record | None:
+    def _cut_record(self, frames: deque[_QueuedFrame], slots: SlotPool) -> Record | None:
         """Return None if the first frame waits for a slot, or is withdrawn before its first record."""
         frame, record = frames[0], None
         end = len(frame.data)
@@ -127,8 +128,8 @@ class SendQueue:
         elif frame.slot is not None:
             end = min(end, frame.offset + CHUNK_BYTES)
             record = build_record(RecordKind.CHUNK, frame.slot, memoryview(frame.data)[frame.offset : end])
-        elif free_slots:
-            frame.slot = free_slots.pop()
+        elif slots.has_slot(end):
+            frame.slot = slots.acquire_slot(end)
             return build_record(RecordKind.START, frame.slot, FRAME_SIZE.pack(end))
         else:
             return None
@@ -137,7 +138,7 @@ class SendQueue:
         if end == len(frame.data):
             frames.popleft()
             if frame.slot is not None:
-                free_slots.append(frame.slot)
+                slots.release_slot(frame.slot)
             if frame.on_sent is not None:
                 frame.on_sent()
         return record
