@@ -20,7 +20,7 @@ def run_hospital(min_period, is_pipelined=True):
     updates, model, plan = (
         Updates(encoder, 1e9),
         TrainingModel(),
-        SimpleNamespace(round_id=1, encoding=b"", plan_hash=b"plan", policy=POLICY),
+        SimpleNamespace(round_id=1, encoding=b"", site_count=None, plan_hash=b"plan", policy=POLICY),
     )
     updates.is_pipelined = is_pipelined
     plan_times, ages, computation_count, plan_at, finished_at = [], [], 0, None, None
