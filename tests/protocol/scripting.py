@@ -55,6 +55,8 @@ class Host:
 
     import_id, restrictions, approved_revision = "", b"", None
 
+    holder_problem = ""
+
     def __init__(self, script, encoder):
         self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
         self.refusals = {}
@@ -88,6 +90,9 @@ class Host:
 
     def adopt_restrictions(self, content):
         self.restrictions = content
+
+    def find_holder_problem(self):
+        return self.holder_problem
 
     def build_budget_report(self):
         return messages.BudgetReport(1.0)

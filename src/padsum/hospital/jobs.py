@@ -18,6 +18,7 @@ from padsum.hospital.datasets import DatasetCatalog
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_revision, read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
+from padsum.hospital.masked_sender import UNRECORDED_REASON
 from padsum.hospital.model_store import read_statistic
 from padsum.hospital.restrictions import decode_restrictions, encode_restrictions
 from padsum.hospital.site import Site
@@ -79,6 +80,7 @@ class HospitalJobs:
         if self._site is not None and self._catalog is not None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._catalog.run())
+                tasks.create_task(self._site.sent.run())
                 tasks.create_task(self._store_ledger())
                 tasks.create_task(self._refresh_ledger())
                 tasks.create_task(_copy_restrictions(self._site.consent))
@@ -140,6 +142,9 @@ class HospitalJobs:
         if self._site is not None:
             self._site.consent.add_restrictions(decode_restrictions(content))
             self.reload_settings()
+
+    def find_holder_problem(self) -> str:
+        return "" if self._site is None or self._site.sent.can_record else UNRECORDED_REASON
 
     def build_budget_report(self) -> BudgetReport:
         return self._learning.budget.build_report()

@@ -1,14 +1,17 @@
 """Records each masked update and share before it leaves a running hospital, and the rounds that were saved with it."""
 
 import asyncio
+import contextlib
 import hashlib
 import logging
+import math
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from padsum.clock import get_monotonic_time
 from padsum.hospital.sent_log import (
     FORMAT_VERSION,
     RecordKind,
@@ -27,6 +30,9 @@ from padsum.system_errors import describe_error
 
 # Other jobs' records may lie between an upload and its outcome.
 _RECENT_RECORD_COUNT = 2 * MAX_ACTIVE_ROUND_COUNT * MAX_JOB_COUNT
+# A disk whose fsync has taken this long counts as failed, until that returns.
+SYNC_TIMEOUT_S = 10.0
+PROBE_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -52,8 +58,23 @@ class SentRecorder:
         self._unrecorded_inclusions: dict[int, _RoundOrigin] = {}
         self._appended_count = self._synced_count = 0
         self._sync_lock = asyncio.Lock()
+        self._sync_started_at = math.inf
+        # Set from a failed write until a probe succeeds.
+        self._has_failed = asyncio.Event()
         for record in records:
             self._track_upload(record)
+
+    @property
+    def can_record(self) -> bool:
+        return not self._has_failed.is_set() and get_monotonic_time() < self._sync_started_at + SYNC_TIMEOUT_S
+
+    async def run(self) -> None:
+        """Probe the disk after a failure, since no plan includes a site that cannot record. Run until cancelled."""
+        while await self._has_failed.wait():
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(check_writable, self._data_directory)
+                self._has_failed.clear()
 
     def record_message(
         self, coordinator_id: int, message: HospitalMessage, frame: bytes, job_id: str = "", revision: int = 0
@@ -72,12 +93,14 @@ class SentRecorder:
         required_count = self._appended_count
         async with self._sync_lock:
             if self._synced_count < required_count:
-                appended_count = self._appended_count
+                appended_count, self._sync_started_at = self._appended_count, get_monotonic_time()
                 try:
                     await asyncio.to_thread(sync_records, self._data_directory, not self._synced_count)
                 except OSError as error:
                     self._report_error(error)
                     return False
+                finally:
+                    self._sync_started_at = math.inf
                 self._synced_count = appended_count
         return True
 
@@ -132,3 +155,4 @@ class SentRecorder:
         if problem != self.problem:
             logger.error("%s", problem)
         self.problem = problem
+        self._has_failed.set()

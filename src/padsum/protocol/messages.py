@@ -345,6 +345,11 @@ class SiteStatus(BaseMessage, frozen=True):
     budget: BudgetReport = BudgetReport()
     restrictions: SignedRestrictions | msgspec.UnsetType = msgspec.UNSET
 
+    @property
+    def holder_problem(self) -> str:
+        """Why the site can send no response now, or an empty string."""
+        return str(self.advisory.get("holder_problem", "")) if self.advisory else ""
+
 
 class Status(BaseMessage, frozen=True):
     """A subscriber sends it after every round and whenever readiness changes. `problem` says why it cannot contribute.

@@ -1,7 +1,9 @@
 """What a replica uses of its machine besides the event loop and the monotonic clock. A simulation supplies its own."""
 
+import contextlib
 import secrets
 import ssl
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,10 +18,21 @@ from padsum.transport.connection import get_traffic_bytes
 SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
 
 
+class _ThreadStatistics(threading.local):
+    run_delay_ns = 0
+
+
+_thread_statistics = _ThreadStatistics()
+
+
 def _get_busy_time() -> float:
-    """Return the seconds for which this process has run, plus those for which this thread has waited for a core."""
-    run_delay_ns = int(SCHEDULER_STATISTICS_PATH.read_bytes().split()[1]) if SCHEDULER_STATISTICS_PATH.exists() else 0
-    return time.process_time() + run_delay_ns / 1e9
+    """Return the seconds for which this process has run, plus those for which this thread has waited for a core.
+
+    While the statistics cannot be read, as without a free descriptor, the second term keeps its last value.
+    """
+    with contextlib.suppress(OSError):
+        _thread_statistics.run_delay_ns = int(SCHEDULER_STATISTICS_PATH.read_bytes().split()[1])
+    return time.process_time() + _thread_statistics.run_delay_ns / 1e9
 
 
 @dataclass(frozen=True, kw_only=True)

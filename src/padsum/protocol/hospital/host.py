@@ -41,4 +41,7 @@ class JobHost(Protocol):
     def adopt_restrictions(self, content: bytes) -> None:
         """Take an earlier result of `encode_restrictions`, which an old disk may have lost."""
 
+    def find_holder_problem(self) -> str:
+        """Return why the site can send no response now, or an empty string."""
+
     def build_budget_report(self) -> BudgetReport: ...

@@ -632,6 +632,8 @@ class Hospital:
         ):
             signed = SignedRestrictions(content, self._identity.signer.sign("restrictions", content))
             status = structs.replace(status, restrictions=signed)
+        if problem := self._host.find_holder_problem():
+            status = structs.replace(status, advisory={"holder_problem": problem})
         if status != self._sent_status:
             self._sent_status = status
             self._effects.append(Send(status))

@@ -24,6 +24,8 @@ FAULT_REPORT_S = 86400.0
 # A restart of a key server loses pads once, so only repeated failures count.
 LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
+# A holder that has cost several closed rounds is tried again after a number of periods that doubles, up to this.
+MAX_AVOIDED_PERIOD_COUNT = 16
 # When more of a round's members fail, they share a cause, such as a key server, and none is penalized.
 COMMON_CAUSE_FRACTION = 0.5
 
@@ -40,8 +42,10 @@ class RoundObservations:
     verified_pads: PadSet = field(default_factory=PadSet)
     missing_pads: set[tuple[int, int]] = field(default_factory=set)
     corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
-    # By hospital ID, the reason of its Decline.
+    # By hospital ID, the reason of its Decline, or the answer for lack of which the closed round was lost.
     declines: dict[int, str] = field(default_factory=dict)
+    # Those of `declines` that have cost the closed round although they were reachable and sent nothing.
+    stalled_ids: set[int] = field(default_factory=set)
     # Hospitals whose own message proves them faulty, and those of them without which the round cannot finish.
     faults: dict[int, str] = field(default_factory=dict)
     fatal_fault_ids: set[int] = field(default_factory=set)
@@ -66,6 +70,8 @@ class Penalty:
     ends_at: float = 0.0
     reported_until: float = 0.0
     failed_at: float = -math.inf
+    # Until then, plans do without the hospital if they can.
+    avoided_until: float = 0.0
 
     def count_failure(self, opened_at: float, now: float) -> bool:
         """Return whether a round's failure is new. One outage fails all rounds that are active, and counts once."""
@@ -112,7 +118,8 @@ class _Penalties:
         for hospital_id, reason in reasons.items():
             penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
             penalty.reason = reason
-            if penalty.count_failure(observations.opened_at, now) and penalty.failure_count >= HOSPITAL_FAILURE_LIMIT:
+            limit = 1 if hospital_id in observations.stalled_ids else HOSPITAL_FAILURE_LIMIT
+            if penalty.count_failure(observations.opened_at, now) and penalty.failure_count >= limit:
                 penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
                 events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
         return events
@@ -136,6 +143,18 @@ class HospitalHealth(_Penalties):
     def __init__(self) -> None:
         super().__init__()
         self.link_penalties: dict[Link, Penalty] = {}
+        # The connected hospitals that have reported that they can send no response.
+        self.reported_penalties: dict[int, Penalty] = {}
+
+    def get_suspended_ids(self, now: float) -> set[int]:
+        return super().get_suspended_ids(now) | self.reported_penalties.keys()
+
+    def set_holder_problem(self, hospital_id: int, problem: str) -> None:
+        """An empty `problem` ends the exclusion."""
+        if problem:
+            self.reported_penalties[hospital_id] = Penalty(problem, ends_at=math.inf)
+        else:
+            self.reported_penalties.pop(hospital_id, None)
 
     def get_blocked_links(self, now: float) -> set[Link]:
         return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
@@ -198,18 +217,29 @@ class JobHealth(_Penalties):
     def get_suspended_ids(self, now: float) -> set[int]:
         return super().get_suspended_ids(now) | self.shared.get_suspended_ids(now)
 
+    def get_avoided_ids(self, now: float) -> set[int]:
+        return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.avoided_until}
+
     def get_penalty(self, hospital_id: int) -> Penalty | None:
-        """Return this job's or the shared one, whichever ends later."""
-        penalties = (item.hospital_penalties.get(hospital_id) for item in (self, self.shared))
+        """Return this job's or a shared one, whichever ends last."""
+        tables = self.hospital_penalties, self.shared.hospital_penalties, self.shared.reported_penalties
+        penalties = (table.get(hospital_id) for table in tables)
         return max(filter(None, penalties), key=lambda penalty: penalty.ends_at, default=None)
 
-    def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
-        """An overflow starts no search, but during one a faulty hospital is its likely cause."""
+    def record_observations(self, observations: RoundObservations, now: float, period_s: float = 0.0) -> list[Event]:
+        """An overflow starts no search, but during one a faulty hospital is its likely cause.
+
+        A suspension can be shorter than the job's `period_s`, so by itself it would not save the next closed round.
+        """
         events = self.shared.record_observations(observations, now)
         if self.hospital_penalties:
             working_ids = {key for end in (0, 1) for key in observations.verified_pads.count_pads(end)}
             self._record_successes(working_ids - observations.declines.keys(), now)
         events += self._record_failures(observations.declines, observations, now)
+        for hospital_id in observations.stalled_ids & self.hospital_penalties.keys():
+            if (penalty := self.hospital_penalties[hospital_id]).failure_count > 1:
+                period_count = min(2 ** (penalty.failure_count - 1), MAX_AVOIDED_PERIOD_COUNT)
+                penalty.avoided_until = now + period_count * period_s
         has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
         has_failed |= observations.may_have_overflowed and observations.draw is not None
         if has_failed or observations.has_exact_sum:

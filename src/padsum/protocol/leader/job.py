@@ -59,6 +59,7 @@ class JobMeasurements(msgspec.Struct, frozen=True):
     value_count: int
     faults: FaultMemory
     sums: list[RecordedSum]
+    responses_s: dict[int, float] = {}
 
 
 class JobCoordinator:
@@ -142,6 +143,7 @@ class JobCoordinator:
             self.timing.value_count,
             self.health.export_scheduler_state(now),
             self.planner.widths.export_sums(),
+            self.timing.responses_s,
         )
 
     def import_measurements(self, measurements: JobMeasurements, exported_at: float) -> None:
@@ -149,6 +151,8 @@ class JobCoordinator:
         self.health.import_scheduler_state(measurements.faults, exported_at)
         self.planner.widths.import_sums(measurements.sums)
         self.timing.value_count, self.timing.key_period_s = measurements.value_count, self.scheduler.period_s
+        member_ids = self._sessions.roster.hospital_ids
+        self.timing.responses_s = {key: item for key, item in measurements.responses_s.items() if key in member_ids}
         # An inherited round then gets about the time that its own leader would have given it.
         confirmations_s = measurements.scheduler.confirmations_s
         for round_ in self.rounds.values() if confirmations_s else ():
@@ -470,6 +474,8 @@ class JobCoordinator:
         self._sessions.record_round_end(round_.plan)
         self.subscriptions.record_round_end(round_id, history.model.digest, overdue_ids)
         self._liveness.mark_changed([*self.subscriptions.by_hospital, *overdue_ids])
-        events = self.health.record_observations(round_.observations, now)
+        events = self.health.record_observations(round_.observations, now, self.timing.period_s)
+        if round_.open_phase is not None and round_.closed_phase is not None:
+            self.timing.record_responses(round_.plan.task.length, round_.closed_phase.response_durations_s)
         self._ended_rounds.add_round(round_, now)
         return [*self._publisher.publish_outcome(round_.plan, outcome), *map(RecordEvent, events)]

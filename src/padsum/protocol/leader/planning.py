@@ -79,6 +79,8 @@ class RoundPlanner:
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
+        if not self._invites_all:
+            suspended_ids |= self._health.get_avoided_ids(now)
         if repeat := model.repeated_release if model.is_release() else None:
             holder_only_ids = self._choose_unlisted_ids(repeat, suspended_ids)
         else:

@@ -5,8 +5,9 @@ from collections.abc import Collection
 
 from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
+from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.round_messages import Confirm, Reject
+from padsum.protocol.round_messages import Confirm, Reject, Response
 from padsum.scheduling.readiness import OVERDUE_FACTOR
 
 
@@ -41,6 +42,9 @@ class ClosedRound:
         self._waiting_ids: set[int] = set()
         self._too_few_since = math.inf
         self._awaited_ids: set[int] = set()
+        # The holders whose response has been seen in transit, and by holder ID how long that has taken from the list.
+        self._transferring_ids: set[int] = set()
+        self.response_durations_s: dict[int, float] = {}
 
     def add_members(self, member_ids: Collection[int]) -> list[Effect]:
         """Return the messages so far, for members that are connected with the boot nonce of the plan."""
@@ -64,6 +68,25 @@ class ClosedRound:
             self._waiting_ids.add(holder_id)
         return self._send_unmasks()
 
+    def handle_response(self, holder_id: int, message: Response, now: float) -> None:
+        self.decoder.add_response(holder_id, message)
+        self.response_durations_s.setdefault(holder_id, (now - self._closed_at) * (holder_id in self._transferring_ids))
+
+    def record_loss(self, observations: RoundObservations, collusion_threshold: int, now: float) -> None:
+        """Name the holders that the round has lacked. If the others allow no round either, the cause is a common one.
+
+        A response that is still in transit counts as twice as long, so that a later round awaits and measures it.
+        """
+        traffic, unanswered_ids = self._timing.traffic, self.decoder.get_unanswered_ids()
+        slow_ids = unanswered_ids & traffic.transferring_ids
+        self.response_durations_s |= dict.fromkeys(slow_ids, OVERDUE_FACTOR * (now - self._closed_at))
+        stalled_ids = unanswered_ids & observations.declines.keys()
+        if len(self.decoder.holder_ids) - len(unanswered_ids) > collusion_threshold:
+            stalled_ids |= (unanswered_ids & self._connected_ids) - slow_ids - traffic.silent_ids
+            for holder_id in sorted(unanswered_ids):
+                observations.declines.setdefault(holder_id, f"a closed round was lost without its {self._answer_name}")
+        observations.stalled_ids = stalled_ids
+
     def limit_idle_timeout(self, measured_s: float) -> None:
         min_timeout_s = max(self._reconnect_timeout_s, self._timing.period_s)
         self._idle_timeout_s = min(self._idle_timeout_s, max(measured_s, min_timeout_s))
@@ -72,8 +95,8 @@ class ClosedRound:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
         timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
         previous_ids, self._awaited_ids = self._awaited_ids, unanswered_ids & self._connected_ids
-        is_transferring = not timing.traffic.transferring_ids.isdisjoint(self._awaited_ids)
-        if self._awaited_ids != previous_ids or is_transferring or self.decoder.is_verifying:
+        self._transferring_ids |= (transferring_ids := self._awaited_ids & timing.traffic.transferring_ids)
+        if self._awaited_ids != previous_ids or transferring_ids or self.decoder.is_verifying:
             self._progressed_at = now
         if self.decoder.has_most_responses:
             self.limit_idle_timeout(OVERDUE_FACTOR * (now - self._closed_at))
@@ -92,8 +115,11 @@ class ClosedRound:
             return None
         self.decoder.verify_responses()
         unanswered_ids = self.decoder.get_unanswered_ids()
-        kind = "response" if self.decoder.has_quorum else "confirmation"
-        return f"too few holders answered: no {kind} from hospital_ids={sorted(unanswered_ids)}"
+        return f"too few holders answered: no {self._answer_name} from hospital_ids={sorted(unanswered_ids)}"
+
+    @property
+    def _answer_name(self) -> str:
+        return "response" if self.decoder.has_quorum else "confirmation"
 
     def _send_unmasks(self) -> list[Effect]:
         effects: list[Effect] = []

@@ -1,0 +1,34 @@
+"""A site knows when it cannot record a response, and when it can again."""
+
+import asyncio
+import threading
+
+from padsum.hospital import sent_recorder
+from padsum.hospital.sent_log import SENT_LOG_FILE_NAME
+from padsum.hospital.sent_recorder import SentRecorder
+from padsum.protocol.round_messages import Response
+from tests.support.waiting import wait_until_async
+
+
+async def test_recorder_recovers_from_a_failed_write_without_another_message(tmp_path, monkeypatch):
+    monkeypatch.setattr(sent_recorder, "PROBE_INTERVAL_S", 0.01)
+    recorder = SentRecorder(tmp_path, 0)
+    (tmp_path / SENT_LOG_FILE_NAME).mkdir()
+    task = asyncio.create_task(recorder.run())
+    assert not recorder.record_message(0, Response(1, b""), b"frame")
+    assert not recorder.can_record
+    (tmp_path / SENT_LOG_FILE_NAME).rmdir()
+    await wait_until_async(lambda: recorder.can_record)
+    task.cancel()
+
+
+async def test_recorder_cannot_record_while_an_fsync_hangs(tmp_path, monkeypatch):
+    monkeypatch.setattr(sent_recorder, "SYNC_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(sent_recorder, "sync_records", lambda *_: is_released.wait(60))
+    recorder, is_released = SentRecorder(tmp_path, 0), threading.Event()
+    assert recorder.record_message(0, Response(1, b""), b"frame")
+    task = asyncio.create_task(recorder.sync_record())
+    await wait_until_async(lambda: not recorder.can_record)
+    is_released.set()
+    assert await task
+    assert recorder.can_record
