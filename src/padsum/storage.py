@@ -247,12 +247,12 @@ def lock_directory(directory: Path) -> Iterator[None]:
 
 
 @contextmanager
-def hold_lock(directory: Path) -> Iterator[None]:
+def hold_lock(directory: Path, *, is_blocking: bool = False) -> Iterator[None]:
     """Hold an exclusive lock on `directory`. The lock needs no disk space and ends with the process."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         except BlockingIOError:
             raise PadsumError(f"directory={directory} is in use by another process") from None
         yield

@@ -115,7 +115,8 @@ def open_transaction(directory: Path, owner_path: Path | None = None) -> Iterato
 def complete_transaction(directory: Path) -> None:
     """Complete a transaction that was interrupted after its commit point. This needs no free space."""
     if path_exists(directory / COMMITTED_DIRECTORY_NAME):
-        with hold_lock(directory):
+        # A command that still runs is only moving its files, and releases the lock after that.
+        with hold_lock(directory, is_blocking=True):
             _move_committed_files(directory)
 
 
