@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from padsum.protocol import log
 from padsum.protocol.errors import LogError
-from padsum.protocol.roster import sign_roster
+from padsum.protocol.roster import Member, sign_roster
 from tests.protocol.test_log import (
     JOB_ID,
     ROSTER,
@@ -57,6 +57,18 @@ def queue_large_jobs(job_ids, cluster_version):
     roster = sign_roster(replace(ROSTER, cluster_version=cluster_version), SIGNER)
     starts = (add_job(job_id, "queued", model_bytes=log.MAX_ENDED_MODEL_BYTES // 2) for job_id in job_ids)
     return apply_bodies(log.RosterChanged(roster), log.RoundsReserved(4, 100), *starts)
+
+
+@pytest.mark.parametrize("cluster_version", [1, 2])
+def test_forced_recovery_names_the_sites_that_a_lost_round_may_list(cluster_version):
+    hospitals = tuple(Member(key, f"hospital-{key}", SIGNER.public_key) for key in range(2))
+    roster = replace(ROSTER, hospitals=hospitals, next_hospital_id=2, cluster_version=cluster_version)
+    state = apply_bodies(log.RosterChanged(sign_roster(roster, SIGNER)), add_job("b2", cohort_ids=(1,)))
+    costs = extend_log(state, log.LogRecovered(200, is_forced=True)).privacy_costs
+    expected_ids = [[JOB_ID], [JOB_ID, "b2"], []] if cluster_version > 1 else [[], [], []]
+    for hospital_id, job_ids in enumerate(expected_ids):
+        assert [key for key, item in costs.select_site_costs([hospital_id]).items() if item.costs] == job_ids
+    assert (b"lost_cohort_ids" in msgspec.msgpack.encode(costs)) == (cluster_version > 1)
 
 
 def change_status(state, job_id, status):

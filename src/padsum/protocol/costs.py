@@ -57,7 +57,10 @@ class SplitCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SiteCosts(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """One site's part of a JobCosts. `listed_ids` are those of its hospital IDs that a closed round lists."""
+    """One site's part of a JobCosts. `listed_ids` are those of its hospital IDs that a closed round lists.
+
+    The `costs` of a "lost" job are lower bounds. They are empty only if no lost round is known to concern the site.
+    """
 
     state: CostState = "open"
     budget: Amount = 0.0
@@ -73,16 +76,20 @@ class SiteCosts(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`budget` is the highest of any closed round, and 0 for a job without privacy.
 
-    `import_ids` are those of the job's state, which the log drops once the job has ended.
+    `import_ids` are those of the job's state, which the log drops once the job has ended. `lost_cohort_ids` are the
+    hospitals that a round may have listed which a forced recovery has lost. That field needs cluster version 2.
     """
 
     state: CostState = "open"
     budget: Amount = 0.0
     splits: dict[Split, SplitCosts] = {}
     import_ids: dict[int, tuple[str, ...]] = {}
+    lost_cohort_ids: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def select_site_costs(self, hospital_ids: Collection[int]) -> SiteCosts:
         costs = {split: cost for split, item in self.splits.items() if (cost := item.get_site_cost(hospital_ids))}
+        if not costs and any(key in (self.lost_cohort_ids or ()) for key in hospital_ids):
+            costs = {"train": 0.0}
         listed_ids = {key for key in hospital_ids for item in self.splits.values() if key in item.listed_costs}
         import_ids = {item for key in hospital_ids for item in self.import_ids.get(key, ())}
         return SiteCosts(self.state, self.budget, costs, tuple(sorted(listed_ids)), tuple(sorted(import_ids)))
@@ -127,3 +134,8 @@ class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Give `state` to those of `job_ids` that are open."""
         jobs = {key: job for key, job in self.jobs.items() if key in job_ids and job.state == "open"}
         return PrivacyCosts(self.jobs | {key: replace(job, state=state) for key, job in jobs.items()})
+
+    def add_lost_cohorts(self, cohorts: Mapping[str, Collection[int]]) -> "PrivacyCosts":
+        """`cohorts` has the hospital IDs of each job whose rounds a forced recovery may have lost, by job ID."""
+        jobs = {key: replace(self.jobs[key], lost_cohort_ids=tuple(sorted(ids))) for key, ids in cohorts.items()}
+        return PrivacyCosts(self.jobs | jobs)

@@ -205,6 +205,41 @@ def test_site_without_any_record_counts_the_whole_budget_of_a_lost_job_that_list
     assert log.start_session(start_process()).ledger.get_lifetime_cost() == model.progress.budget
 
 
+def lose_job(log, model, cohort_ids=(0, 1)):
+    log.force_recovery(log.costs.add_lost_cohorts({model.job_id: cohort_ids}))
+
+
+@pytest.mark.parametrize("has_account", [False, True])
+@pytest.mark.parametrize("is_in_cohort", [False, True])
+def test_old_ledger_counts_the_whole_budget_of_a_lost_job_that_does_not_list_the_site(
+    tmp_path, has_account, is_in_cohort
+):
+    model = (log := CostLog()).save_round(log.start_job(JOB), (1, 2))
+    if has_account:
+        (budget := start_process(tmp_path)).accept_revision(model.progress)
+        budget.ledger.flush()
+    lose_job(log, model, range(not is_in_cohort, 3))
+    ledger = log.start_session(restarted := start_process(tmp_path)).ledger
+    assert ledger.get_lifetime_cost() == model.progress.budget * is_in_cohort
+    ledger.update_account(model.job_id, lambda account: account.confirm_charges())
+    assert log.start_session(restarted).ledger.get_lifetime_cost() == 0
+
+
+def test_process_that_predates_a_lost_job_knows_that_it_has_not_joined_it(tmp_path):
+    budget = (log := CostLog()).start_session(start_process(tmp_path))
+    lose_job(log, log.save_round(log.start_job(JOB), (1, 2)))
+    log.start_session(budget).ledger.flush()
+    assert log.start_session(start_process(tmp_path)).ledger.get_lifetime_cost() == 0
+
+
+@pytest.mark.parametrize("privacy", [PrivacySettings(), NO_PRIVACY])
+def test_signed_job_bounds_a_lost_job_without_a_logged_round(privacy):
+    lose_job(log := CostLog(), model := log.start_job(replace(JOB, privacy=privacy)))
+    log.start_session(budget := start_process()).bound_lost_job(model.job_id, model.job)
+    assert budget.ledger.get_lifetime_cost() == model.progress.budget
+    assert len(budget.ledger.list_unprotected_jobs()) == (not privacy.enabled)
+
+
 def test_job_goes_on_once_an_old_log_that_lacked_it_is_replaced(tmp_path):
     model = run_rounds(start_process(tmp_path), log := CostLog(), log.start_job(JOB), 2)
     budget = log.start_session(CostLog().start_session(start_process(tmp_path)))

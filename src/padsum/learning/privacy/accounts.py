@@ -8,6 +8,8 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.learning.feature_statistic.identity import get_statistic_key
+from padsum.learning.job import PrivacySettings
+from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.signed_job import Count, JobStatement
 from padsum.protocol.costs import Amount, SiteCosts, Split, get_import_revision
 from padsum.protocol.releases import RosterCounts
@@ -151,6 +153,11 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             is_logged_unprotected=self.is_logged_unprotected or (bool(logged.listed_ids) and not logged.budget),
             has_unknown_selection=self.has_unknown_selection or self._lacks_selection(logged.import_ids),
         )
+
+    def add_signed_privacy(self, privacy: PrivacySettings) -> "JobAccount":
+        """Assume that the site has taken part in a job with these settings."""
+        is_unprotected = self.is_logged_unprotected or not privacy.enabled
+        return replace(self, budget=max(self.budget, calibrate_budget(privacy)), is_logged_unprotected=is_unprotected)
 
     def limit_logged_costs(self, signed_budget: float) -> "JobAccount":
         """Charge the logged costs, as far as the job's verified budget permits them."""

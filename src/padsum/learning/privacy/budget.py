@@ -20,7 +20,7 @@ from padsum.errors import PadsumError
 from padsum.events import AccountClosed, Event, JobAdmitted, UploadCharged
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.cohorts import Membership
-from padsum.learning.job import describe_dataset
+from padsum.learning.job import JobSpec, describe_dataset
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.accounts import (
     EVERY_PATIENT_ID,
@@ -107,6 +107,7 @@ class HospitalBudget:
         self._data_directory = data_directory
         self.ledger = ledger or PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._jobs: defaultdict[str, _JobState] = defaultdict(_JobState)
+        self._first_logged_ids: frozenset[str] | None = None  # The log's jobs in this process's first session.
         self._lost_job_ids: list[str] = []
         self._unlogged_job_ids: list[str] = []  # Those with an account, which the log has as queued or not at all.
         self._started_job_ids: set[str] = set()  # Those that have closed a round, or have ended.
@@ -116,15 +117,21 @@ class HospitalBudget:
     def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts]) -> None:
         """Raise each account to the log's costs, since the ledger may be old or lost, and close the ended jobs."""
         changes, old_accounts = {}, self.ledger.accounts
+        if self._first_logged_ids is None:
+            self._first_logged_ids = frozenset(logged_jobs)
         for job_id in dict.fromkeys((*old_accounts, *logged_jobs)):
             logged, job = logged_jobs.get(job_id), self._jobs[job_id]
+            has_all_charges = job.has_all_charges
             if logged is not None:
                 job.listed_ids = logged.listed_ids
                 if job_id not in self.ledger.accounts and not (logged.costs or logged.listed_ids):
                     continue
-                if logged.costs and not self.ledger.get_account(job_id).spent_cost:
+                account, is_charged = self.ledger.get_account(job_id), any(logged.costs.values())
+                if is_charged and not account.spent_cost:
                     logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the log", job_id)
-            changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=job.has_all_charges)
+                # A process that has run since before the job's start knows that it has not admitted the job.
+                has_all_charges |= job_id not in self._first_logged_ids and account.state == "seen" and not is_charged
+            changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=has_all_charges)
         self.ledger.restore_accounts(changes)
         self._record_unknown_cohorts()
         self._started_job_ids.update(key for key, item in logged_jobs.items() if item.budget or item.state != "open")
@@ -134,6 +141,11 @@ class HospitalBudget:
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
                 self._jobs[job_id].patients = self._jobs[job_id].selected = None
+
+    def bound_lost_job(self, job_id: str, job: JobSpec) -> None:
+        """Take the bound of an uncertain account from the signed `job`. The log has none without a private round."""
+        if job_id in self._lost_job_ids and self.ledger.get_account(job_id).state == "uncertain":
+            self.ledger.restore_accounts({job_id: partial(JobAccount.add_signed_privacy, privacy=job.privacy)})
 
     def refresh_ledger(self, dataset_name: str) -> bool:
         """Read what other daemons have admitted on a data set, and return whether that has changed an account."""
