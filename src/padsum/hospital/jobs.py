@@ -133,6 +133,9 @@ class HospitalJobs:
     def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
         self._job_costs = job_costs
         self._learning.budget.synchronize_costs(job_costs)
+        ended_ids = {job_id for job_id, costs in job_costs.items() if costs.state != "open"}
+        if self._site is not None and self._site.set_ended_jobs(ended_ids):
+            self._handle_change()
         self._request_recheck()
 
     def encode_restrictions(self) -> bytes:

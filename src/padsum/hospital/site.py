@@ -5,7 +5,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Set
 from typing import Literal
 
 import msgspec
@@ -51,6 +51,7 @@ class Site:
         # By job ID. It is replaced as a whole, because the thread that stores it reads it too.
         self.jobs: Mapping[str, SiteJob] = {job.job_id: job for job in stored.jobs}
         self._stored_jobs = self.jobs
+        self._ended_job_ids: Set[str] = frozenset()
         self._models = ModelStore(config.data_directory)
         # Of the model files, by job ID.
         self._stored_round_counts = {job.job_id: job.round_count for job in stored.jobs}
@@ -122,6 +123,17 @@ class Site:
             self._unstored_models[model.job_id] = model
         return is_changed
 
+    def set_ended_jobs(self, job_ids: Set[str]) -> bool:
+        """Take the jobs that can have no further round, and return whether one of them was unfinished.
+
+        The leader sends no offer or version of a job without a model, so its end may be known only from its costs.
+        """
+        self._ended_job_ids = job_ids
+        unfinished_jobs = [job for job in self.jobs.values() if job.job_id in job_ids and job.is_unfinished]
+        for job in unfinished_jobs:
+            self._update_job(job)
+        return bool(unfinished_jobs)
+
     def retain_jobs(self, job_ids: Collection[str]) -> bool:
         """Drop all other jobs from the status, and return whether there were any. Their models stay."""
         if not (removed_ids := self.jobs.keys() - job_ids):
@@ -185,6 +197,8 @@ class Site:
     def _update_job(self, job: SiteJob) -> bool:
         roster_ids, signed_ids = self._trust[1].hospital_ids, job.settings.cohort_ids
         job = replace(job, cohort_size=len(roster_ids if signed_ids is None else signed_ids & roster_ids))
+        if job.job_id in self._ended_job_ids and job.is_unfinished:
+            job = replace(job, state="paused or stopped", is_paused=False)
         if (previous := self.jobs.get(job.job_id)) is not None:
             job = inherit_signature(job, previous)
         self.jobs = {**self.jobs, job.job_id: job}

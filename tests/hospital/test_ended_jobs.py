@@ -1,0 +1,39 @@
+"""A site follows the end of a job whose model the leader cannot serve."""
+
+from unittest import mock
+
+import pytest
+
+from padsum.hospital.environment import HospitalEnvironment
+from padsum.hospital.jobs import HospitalJobs
+from padsum.hospital.site import Site
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
+from padsum.protocol.costs import SiteCosts
+from padsum.protocol.messages import JobOffer
+from tests.support.operators import AUTHORITY, create_operator_signer
+
+
+def create_jobs(config):
+    jobs = HospitalJobs(config, mock.Mock(), HospitalEnvironment(), site := Site(config), lambda: None)
+    jobs._authority_certificate = AUTHORITY.certificate
+    jobs.set_roster(config.roster)
+    jobs.reload_settings()
+    return jobs, site
+
+
+@pytest.mark.parametrize(("status", "cost_state"), [("running", "lost"), ("paused", "closed"), ("queued", "lost")])
+async def test_job_without_a_further_offer_stops_with_its_costs(config, status, cost_state):
+    jobs, site = create_jobs(config)
+    models = [create_model(JobSpec(), signer=create_operator_signer(), job_number=number) for number in (1, 2)]
+    offers = [JobOffer(model.job_id, model.describe_job(), status) for model in models]
+    for offer in offers:
+        jobs.observe_offer(offer)
+
+    jobs.synchronize_costs({models[0].job_id: SiteCosts(cost_state), models[1].job_id: SiteCosts()})
+    assert [job.status for job in site.jobs.values()] == ["stopped", status]
+    assert models[0].job_id not in {request.job_id for request in jobs._learning.budget.requests}
+
+    # The daemon observes the last offers again after a roster change.
+    jobs.observe_offer(offers[0])
+    assert [job.status for job in site.jobs.values()] == ["stopped", status]
