@@ -42,4 +42,6 @@ def test_loss_of_a_job_warns_of_the_feature_statistic_unless_a_remaining_model_h
 
 def test_export_advice_covers_a_hospital_that_misses_the_recovery():
     text = describe_unknown_entries(outcomes=[JobOutcome(JobInfo(1, 0.0, job_id="a1"), True)])
-    assert "--job a1.replaced`. If it stays offline until the next job, omit `.replaced`" in text
+    # Whether a hospital takes the earlier model does not depend on when it returns, so only its own list tells.
+    assert "--job a1.replaced`. If `padsum job list BUNDLE` lacks that ID" in text and "has the plain ID" in text
+    assert "offline" not in text

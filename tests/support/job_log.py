@@ -62,9 +62,9 @@ class JobLog(RoundStore):
             await self.append_records([record], {compute_digest(blob): blob for blob in blobs})
         return entry
 
-    async def start_job(self, name, status="running"):
+    async def start_job(self, name, status="running", **settings):
         number = self.state.last_job_number + 1
-        model = create_model(JobSpec(name=name, parameter_count=1000), job_number=number)
+        model = create_model(JobSpec(name=name, parameter_count=1000, **settings), job_number=number)
         self.models[model.digest] = model
         body = JobChanged(status, model.digest, True, model.job_id, JobSummary(number, name))
         await self.commit(body, [model.serialize()])
@@ -86,7 +86,9 @@ class JobLog(RoundStore):
         model = model.apply_aggregate(total, body.summary)
         self.models[model.digest] = model
         body = replace(body, model_digest=model.digest, has_checkpoint=has_checkpoint, job_id=job_id)
-        body = replace(body, job_round_count=model.round_count, job_spent_cost=model.spent_cost)
+        body = replace(
+            body, job_round_count=model.round_count, job_spent_cost=model.spent_cost, is_last=model.is_finished
+        )
         return await self.commit(body, [aggregate, model.serialize()] if has_checkpoint else [aggregate])
 
     async def force_recovery(self):

@@ -312,7 +312,9 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
     if isinstance(body, JobScheduled):
         return replace(previous, status=body.status, **asdict(body.schedule))
     if isinstance(body, JobChanged) and not body.model_digest:
-        return replace(previous, status="ended")
+        # A discarded job has no model, and so none that has finished.
+        planned_round_count = None if previous.is_finished else previous.planned_round_count
+        return replace(previous, status="ended", planned_round_count=planned_round_count)
     if isinstance(body, JobChanged):
         # After a recovery, this can be an earlier model of the job.
         job = replace(previous, status=body.status, uncounted_index=entry.index, job_id=body.job_id or previous.job_id)

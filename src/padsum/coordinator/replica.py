@@ -271,7 +271,7 @@ class RoundReplica(Replica[Entry, LogState]):
         return LogSummary(
             report=self._machine.view.own,
             wall_time=None if state.version_entry is None else state.version_entry.wall_time,
-            round_id=state.version.round_id,
+            round_id=state.saved_round_id,
             unknown_entries=unknown_entries,
             witnessed_job_ids=self.collect_witnessed_job_ids(),
         )

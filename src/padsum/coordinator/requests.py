@@ -249,7 +249,7 @@ class JobOutcome(msgspec.Struct, frozen=True):
 class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_job_ids`.
 
-    `wall_time` is that of the last saved round or job change, and `round_id` is the highest version of any job.
+    `wall_time` is that of the last saved round or job change, and `round_id` is the highest saved round.
     """
 
     report: Report

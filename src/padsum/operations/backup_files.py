@@ -65,7 +65,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
             self,
             index=state.index,
             entry_hash=state.head_hash,
-            round_id=state.version.round_id,
+            round_id=state.saved_round_id,
             saved_round_count=state.saved_round_count,
         )
 
@@ -165,10 +165,15 @@ async def find_missing_final_blobs(backup: BackupLog, store: RoundStore) -> dict
     return missing_blobs
 
 
-async def list_damaged_jobs(backup: BackupLog, entries: Collection[Entry]) -> list[IndexedJob]:
-    """Of the unfinished jobs and the latest one, return those whose last model needs a blob of `entries`."""
+async def list_damaged_jobs(backup: BackupLog, entries: Collection[Entry]) -> tuple[list[IndexedJob], list[IndexedJob]]:
+    """Return the jobs whose last model needs a blob of `entries`.
+
+    The first list has the unfinished jobs and the latest one, and the second the other ended ones.
+    """
     jobs = await JobIndex(backup, backup.directory).read_jobs() if entries else []
-    return [job for job in jobs if (job is jobs[-1] or not job.has_ended) and any(map(job.needs_entry, entries))]
+    damaged_jobs = [job for job in jobs if any(map(job.needs_entry, entries))]
+    current_jobs = [job for job in damaged_jobs if job is jobs[-1] or not job.has_ended]
+    return current_jobs, [job for job in damaged_jobs if job is not jobs[-1] and job.has_ended]
 
 
 def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:

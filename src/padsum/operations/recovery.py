@@ -243,8 +243,8 @@ def _describe_outcome(outcome: JobOutcome) -> Iterator[str]:
     if job.job_id and (earlier_count is not None or not job.is_finished):
         yield (
             "  A hospital that has a later model of that job keeps it: "
-            f"`padsum export BUNDLE --job {job.job_id}.replaced`. If it stays offline until the next job, "
-            "omit `.replaced`."
+            f"`padsum export BUNDLE --job {job.job_id}.replaced`. If `padsum job list BUNDLE` lacks that ID, no "
+            "earlier model has replaced the hospital's, which still has the plain ID."
         )
 
 

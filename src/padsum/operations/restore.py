@@ -163,7 +163,14 @@ async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allo
     """A refusal would cost the whole backup, so only damage to the log or to a job's last model causes one."""
     if store.damaged_segments:
         raise BackupError(damage)
-    if not (jobs := await list_damaged_jobs(backup, store.damaged_blobs.values())):
+    jobs, ended_jobs = await list_damaged_jobs(backup, store.damaged_blobs.values())
+    if ended_jobs:
+        damage += (
+            f". Unless a coordinator has them, the last model of the ended "
+            f"{format_ids('job', [job.info.number for job in ended_jobs])} remains only at the hospitals, for "
+            "`padsum export BUNDLE --job NUMBER`"
+        )
+    if not jobs:
         advice = (
             "No current job's last model needs them. Unless their job is stopped or is an earlier one that has "
             "finished, `padsum backup` exits with 1 until they are copied from elsewhere or pruned"
@@ -173,7 +180,7 @@ async def _report_damage(backup: BackupLog, store: RoundStore, damage: str, allo
         advice = f"Unless a coordinator has them, {'; '.join(outcomes)}"
         if not allows_incomplete_model:
             raise BackupError(
-                f"{damage}, and the last model of {format_ids('job', [job.info.number for job in jobs])} needs some. "
+                f"{damage}. The last model of {format_ids('job', [job.info.number for job in jobs])} needs some files. "
                 f"Restore another backup, or pass --allow-incomplete-model. {advice}"
             )
     warnings.warn(f"{damage}. {advice}", stacklevel=1)
