@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from padsum.protocol import job_errors
 from tests.support.learning import seed_noise
 
 
@@ -19,6 +20,18 @@ def seeded_module_noise():
     """Seeds the privacy noise of module-scoped fixtures. Daemons in other processes keep the system's randomness."""
     with seed_noise(np.random.default_rng(0)):
         yield
+
+
+@pytest.fixture(autouse=True)
+def fatal_job_errors(request, monkeypatch):
+    """No boundary hides an exception from a test, unless that test uses `job_boundaries`."""
+    if "job_boundaries" not in request.fixturenames:
+        monkeypatch.setattr(job_errors, "FATAL_ERRORS", (Exception,))
+
+
+@pytest.fixture
+def job_boundaries():
+    """Lets the daemons confine a job's exception to that job, as in a deployment."""
 
 
 @pytest.fixture(autouse=True)

@@ -8,6 +8,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from padsum.clock import get_monotonic_time
 from padsum.coordinator import requests
 from padsum.coordinator.model_loading import ModelLoading
 from padsum.coordinator.models import ModelStore
@@ -129,3 +130,15 @@ async def test_leader_that_cannot_adopt_a_committed_change_stops():
                     await report_defects(start_job(control))
                 await asyncio.sleep(0.1)
     assert errors.group_contains(RuntimeError, match="cannot adopt")
+
+
+@pytest.mark.parametrize("interval_s", [1e-320, 1e-20])
+async def test_tiny_interval_in_the_log_stops_no_leader(interval_s):
+    async with run_term(memory_log := MemoryLog()) as control:
+        model = await start_job(control)
+    memory_log.apply_body(log.JobScheduled(model.job_id, "running", log.JobSchedule(interval_s=interval_s)))
+    async with run_term(memory_log) as control:
+        await asyncio.wait_for(control.term.wait_for_model(model.job_id), 30)
+        (leader := control.term.leader).poll(now := get_monotonic_time())
+        assert not leader.jobs[model.job_id].model_problem
+        assert leader.get_standing(model.job_id, now + 86_400).interval_count < 2**63

@@ -122,3 +122,18 @@ def test_messages_that_wait_for_an_upload_are_limited(large_round):
     for _ in range(2):
         large_round.send_message(upload)
     large_round.connection.channel.abort.assert_called()
+
+
+@pytest.mark.usefixtures("job_boundaries")
+def test_uploads_that_cannot_be_added_are_left_to_the_leader(large_round, monkeypatch):
+    def add_upload(*_):
+        raise MemoryError
+
+    monkeypatch.setattr("padsum.protocol.uploads.RoundUploads.add_upload", add_upload)
+    large_round.send_message(large_round.upload)
+    large_round.send_command(messages.GetPartialSum(large_round.plan.round_id, (0,)))
+    large_round.run_calculations()
+    assert large_round.notices == [
+        messages.Received(0, 0, large_round.upload),
+        messages.PartialSum(large_round.plan.round_id, (0,), None),
+    ]

@@ -250,7 +250,7 @@ class Script:
                 case leader_effects.Send(hospital_ids, message):
                     message = messages.decode_coordinator_message(messages.encode_message(message))
                     self._in_transit += [(key, message) for key in hospital_ids if key in self.connected_ids]
-                case leader_effects.Commit() | leader_effects.Calculate():
+                case leader_effects.Commit() | leader_effects.CalculateForJob():
                     self._in_transit.append((None, effect))
                 case leader_effects.DecodeSum(round_id):
                     effect.compute()
@@ -261,7 +261,7 @@ class Script:
                     self.events.append(event)
 
     def _deliver_item(self, hospital_id, item):
-        if isinstance(item, leader_effects.Calculate):
+        if isinstance(item, leader_effects.CalculateForJob):
             self.leader.handle_calculation(item, item.compute())
         elif hospital_id is None:
             if isinstance(item.body, log.RoundClosed):

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
+from padsum.protocol import job_errors
 from tests.simulation.federation import Simulation
 from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.recovery import RecoverySimulation
@@ -88,4 +89,6 @@ def main():
 
 
 if __name__ == "__main__":
+    # As under pytest, no boundary hides an exception.
+    job_errors.FATAL_ERRORS = (Exception,)
     main()

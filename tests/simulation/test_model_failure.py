@@ -8,6 +8,7 @@ from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.test_sequences import run_until
 
 
+@pytest.mark.usefixtures("job_boundaries")
 @pytest.mark.parametrize("is_at_leader", [True, False])
 def test_failed_model_update_affects_only_its_job(monkeypatch, is_at_leader):
     def apply_aggregate(model, *arguments):

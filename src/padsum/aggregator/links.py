@@ -17,7 +17,7 @@ MAX_BATCH_BYTES = 2**20
 # A new term or roster must follow all queued blobs. After this time, a new connection is the faster way to it.
 BARRIER_TIMEOUT_S = 3.0
 # A plan's policy raises ConfigError, and invalid UTF-8 raises a ValueError.
-_DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError)
+_DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError, MemoryError)
 
 Outgoing = TypeVar("Outgoing")
 Incoming = TypeVar("Incoming")
@@ -97,6 +97,12 @@ class RemoteLink(Generic[Outgoing, Incoming]):
         if not batch:
             return
         self._flushed_at = asyncio.get_running_loop().time()
+        try:
+            self._send_batch(batch)
+        except MemoryError:
+            self.abort("no memory for a batch, whose messages are lost")
+
+    def _send_batch(self, batch: list[Outgoing]) -> None:
         if self._is_urgent or not self._connection.has_backlog:
             self._connection.send(msgspec.msgpack.encode(batch), self._is_urgent)
             return

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from cryptography import x509
 
@@ -14,6 +15,7 @@ from padsum.datapath.messages import StartRound
 from padsum.errors import PadsumError
 from padsum.heap import prepare_heap
 from padsum.protocol.calculations import Calculate
+from padsum.protocol.job_errors import JobBoundary, convert_job_errors, report_job_error
 from padsum.protocol.operators import compute_key_digest
 from padsum.tasks import run_arithmetic
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
@@ -27,6 +29,13 @@ DRAIN_TIMEOUT_S = 20.0
 CHECK_INTERVAL_S = 0.05
 
 logger = logging.getLogger(__name__)
+
+
+def _handle_frame_failure(connection: Connection, size_bytes: int, error: Exception) -> None:
+    """A large frame is an upload or a response, whose loss affects one round. A session can lack no other message."""
+    reason = str(report_job_error(error, ""))
+    if size_bytes < LARGE_FRAME_BYTES:
+        connection.abort(reason)
 
 
 class AggregatorService:
@@ -84,7 +93,8 @@ class AggregatorService:
                     # Uploads arrive together. Decoding all in one iteration would delay this process's heartbeats.
                     async with self._large_frame_lock:
                         await asyncio.sleep(0.001)
-                self.aggregator.handle_frame(hospital, frame)
+                with JobBoundary(partial(_handle_frame_failure, connection, len(frame))):
+                    self.aggregator.handle_frame(hospital, frame)
                 self._schedule_calculations()
                 del frame
         finally:
@@ -98,7 +108,8 @@ class AggregatorService:
                 for command in await link.receive():
                     if isinstance(command, StartRound):
                         prepare_heap(command.plan.task.length)
-                    self.aggregator.handle_command(uplink, command)
+                    with convert_job_errors(""):
+                        self.aggregator.handle_command(uplink, command)
                     self._schedule_calculations()
         except ConnectionClosedError:
             raise
@@ -118,8 +129,15 @@ class AggregatorService:
             tasks.create_task(self._await_calculation(await self._due_calculations.get()))
 
     async def _await_calculation(self, calculation: Calculate) -> None:
-        calculation.finish(await run_arithmetic(calculation.compute))
+        with JobBoundary(self._end_links):
+            calculation.finish(await run_arithmetic(calculation.compute))
         self._schedule_calculations()
+
+    def _end_links(self, error: Exception) -> None:
+        """A calculation is lost. The next link starts without sessions and rounds, as after a restart."""
+        reason = str(report_job_error(error, ""))
+        for uplink in self.aggregator.uplinks:
+            uplink.link.abort(reason)
 
     async def _serve_coordinator(self, peer: Identity, connection: Connection) -> None:
         await self.serve_link(peer.node_id, open_aggregator_end(connection))

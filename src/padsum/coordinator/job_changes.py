@@ -1,6 +1,7 @@
 """The entries that end jobs after a forced recovery or an upgrade. A leader commits them before its first round."""
 
 import asyncio
+import logging
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +15,9 @@ from padsum.learning.model import ReplayedModel
 from padsum.legacy.costs import upgrade_costs
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.costs import JobCosts, PrivacyCosts
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.history import ModelUpdateError
+from padsum.protocol.job_errors import JobError, convert_job_errors
 from padsum.protocol.log import (
     CostsMigrated,
     JobChanged,
@@ -22,10 +26,12 @@ from padsum.protocol.log import (
     RoundAbandoned,
 )
 from padsum.protocol.model import Model
-from padsum.replication.errors import BlobUnavailableError
+from padsum.replication.errors import BlobUnavailableError, ReplicationError
 from padsum.tasks import unwrap_task_errors
 
 MISSING_BLOB_DELAY_S = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 async def end_interrupted_jobs(
@@ -36,12 +42,20 @@ async def end_interrupted_jobs(
     Every leader calls this, so a crash cannot skip it. If the recovered log lacks a blob of a last model, that job
     ends with the last model that remains, or with none if the operator has discarded it. If that is more than the
     operator has agreed to lose, raise BlobUnavailableError, unless the job is already stopped or a queued job would
-    then wait.
+    then wait. A job whose model fails otherwise, as for lack of memory, is stopped without it.
     """
 
     async def end_job(job_id: str) -> BlobUnavailableError | None:
         try:
-            await _end_job(leadership, state, job_id, models, archive)
+            with convert_job_errors(job_id):
+                await _end_job(leadership, state, job_id, models, archive)
+        except (JobError, ModelUpdateError, ProtocolError) as error:
+            if not state.privacy_costs.jobs:
+                # Only that model may have what an earlier release's jobs have spent, so no other job may start.
+                raise ReplicationError(f"the model of job_id={job_id} cannot be loaded: {error}") from None
+            logger.warning("the job's model cannot be loaded: %s", error, extra={"job_id": job_id})
+            if lost_starts.is_recovered(job := state.jobs[job_id]) and job.status not in ("queued", "stopped"):
+                await leadership.commit(JobScheduled(job_id, "stopped", job.schedule))
         except BlobUnavailableError as error:
             if (job := state.jobs[job_id]).status == "stopped" and job_id in state.privacy_costs.jobs:
                 return None

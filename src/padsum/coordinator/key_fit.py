@@ -15,6 +15,7 @@ from padsum.masking.policy import Policy
 from padsum.protocol.leader.machine import Leader
 from padsum.scheduling.admission import JobDemand, build_empty_network, compute_paced_load, estimate_demand
 from padsum.scheduling.capacity import CapacityGroup
+from padsum.scheduling.intervals import get_effective_interval
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
 
@@ -70,7 +71,7 @@ class KeyCapacity:
         )
 
     def _estimate_demand(self, job: JobSpec, interval_s: float, *, is_first_round: bool) -> JobDemand | None:
-        settings = replace(self.settings, interval_s=interval_s)
+        settings = replace(self.settings, interval_s=get_effective_interval(interval_s))
         usable_lifetime_s = compute_usable_lifetime(job, self.policy, settings, self.lifetime_s)
         # Only the hubs and the cohort can take part.
         is_involved = np.isin(self.hospital_ids, list(job.cohort_ids or self.hospital_ids))

@@ -9,6 +9,7 @@ from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model_header import ModelHeader
+from padsum.protocol.job_errors import convert_job_errors
 from padsum.protocol.log import JobState, LogState, RoundClosed
 from padsum.replication.errors import BlobUnavailableError, ReplicationError
 
@@ -76,7 +77,8 @@ class ModelLoading:
     async def _retry_load(self, job_id: str, load_model: Callable[[str], Awaitable[None]]) -> None:
         while True:
             try:
-                await load_model(job_id)
+                with convert_job_errors(job_id):
+                    await load_model(job_id)
                 break
             except PadsumError as error:
                 if str(error) != str(self.errors.get(job_id)):

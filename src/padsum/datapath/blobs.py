@@ -142,7 +142,12 @@ class BlobReceiver:
         """A part that does not continue its blob is ignored."""
         _, content = self._blobs.setdefault(part.digest, (part.size_bytes, io.BytesIO()))
         if part.offset == content.tell():
-            content.write(part.data)
+            try:
+                content.write(part.data)
+            except MemoryError:
+                # A BytesIO that has failed to grow has lost its content.
+                del self._blobs[part.digest]
+                raise ProtocolError(f"no memory for a blob of size_bytes={part.size_bytes}") from None
         while len(self._blobs) > self._max_count or self.size_bytes > 2 * MAX_BLOB_BYTES:
             del self._blobs[next(iter(self._blobs))]
 

@@ -13,6 +13,7 @@ from padsum.datapath.routes import Routes, get_near_limit
 from padsum.hospital.roster_exchange import RosterExchange
 from padsum.hospital.status import CoordinatorConnection
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.job_errors import JobBoundary
 from padsum.protocol.log import Entry, RoundSaved
 from padsum.protocol.messages import (
     Beacon,
@@ -57,6 +58,8 @@ class Session(Protocol):
     def heartbeat_interval_s(self) -> float: ...
 
     def is_subscribed(self, job_id: str) -> bool: ...
+
+    def get_job_boundary(self, job_id: str) -> JobBoundary: ...
 
     def build_witness(self) -> Witness: ...
 
@@ -210,7 +213,8 @@ class Uplink:
             case _ if name != self._name or self._leader_id is None:
                 return
             case BlobPart():
-                self._blobs.add_part(message)
+                with self._session.get_job_boundary(message.job_id):
+                    self._blobs.add_part(message)
             case Redirect(target_name):
                 self._routes.handle_redirect(target_name)
                 self._follow_route()

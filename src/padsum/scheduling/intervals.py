@@ -5,6 +5,12 @@ from dataclasses import dataclass
 
 # A time that rounding has put just before the start of an interval belongs to that interval.
 ROUNDING_TOLERANCE_S = 1e-6
+# No leader opens rounds this fast, and the count of much shorter intervals would overflow.
+MIN_INTERVAL_S = 1e-3
+
+
+def get_effective_interval(interval_s: float) -> float:
+    return max(interval_s, MIN_INTERVAL_S) if interval_s else 0.0
 
 
 @dataclass(frozen=True)

@@ -55,6 +55,7 @@ from padsum.protocol.hospital.session import LeaderSession
 from padsum.protocol.hospital.stock_reporter import StockReporter
 from padsum.protocol.hospital.subscription import JobSubscription
 from padsum.protocol.hospital.versions import DurableRecord, Versions
+from padsum.protocol.job_errors import JobBoundary, convert_job_errors, report_job_error
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
     MAX_JOB_COUNT,
@@ -95,7 +96,11 @@ from padsum.protocol.round_messages import (
 )
 from padsum.protocol.signing import Signer, verify_signature
 from padsum.protocol.stock_reports import build_stock_report
+from padsum.scheduling.settings import MAX_RETRY_S
 from padsum.scheduling.stock import LinkStock
+
+# After an unexpected exception, a job is subscribed again no sooner than this.
+FAILURE_RETRY_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -184,6 +189,10 @@ class Hospital:
         self._wake_jobs(self.jobs)
         self._report_site()
 
+    def get_boundary(self, job_id: str, round_id: int | None = None) -> JobBoundary:
+        """An exception in it ends this hospital's part in that round, or without one its subscription to the job."""
+        return JobBoundary(partial(self._handle_failure, job_id, round_id))
+
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(
             RecordEvent(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error)))
@@ -231,7 +240,8 @@ class Hospital:
             self._wake_jobs(self.jobs)
         self._expire_rounds()
         for job_id in self._job_deadlines.pop_due_keys(now):
-            self._poll_job(self.jobs[job_id], now)
+            with self.get_boundary(job_id):
+                self._poll_job(self.jobs[job_id], now)
         self.deadline = min(self._rounds.deadline, self._job_deadlines.deadline)
         if has_backlog:
             self._wake_jobs(self.jobs)
@@ -341,8 +351,11 @@ class Hospital:
         if (coordinator_id, session_number) != (self.session.leader_id, self.session.session_number):
             return
         self._expire_rounds()
+        # The ledger, the witness and the session are those of all jobs.
+        is_shared = not job_id or isinstance(message, CostsChanged | LogHead)
         try:
-            yield from self._handle_leader_message(job_id, message)
+            with contextlib.nullcontext() if is_shared else convert_job_errors(job_id):
+                yield from self._handle_leader_message(job_id, message)
         except PadsumError as error:
             self._handle_invalid_message(coordinator_id, job_id, message, error)
         self._wake_jobs([job_id])
@@ -353,13 +366,25 @@ class Hospital:
         """An error ends no more than its own round, subscription or session."""
         round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
         self.refuse_message(coordinator_id, round_id, error)
-        if round_id is not None:
-            self._add_effects(job_id, [Send(Decline(round_id, truncate_text(error), is_holding=False))])
-        elif job_id in self.jobs:
-            self.jobs[job_id].subscription.handle_failure(truncate_text(error), self._clock())
-        elif isinstance(message, SessionAccepted):
+        if isinstance(message, SessionAccepted):
             self.session.end_session()
             self._end_subscriptions()
+        else:
+            self._end_participation(job_id, round_id, error, self._clock())
+
+    def _handle_failure(self, job_id: str, round_id: int | None, error: Exception) -> None:
+        """The job's next poll is delayed, since the poll itself may have failed."""
+        now = self._clock()
+        self._end_participation(job_id, round_id, report_job_error(error, job_id), now + FAILURE_RETRY_S)
+        if round_id is None and job_id in self.jobs:
+            self._job_deadlines.set_deadline(job_id, now + MAX_RETRY_S)
+
+    def _end_participation(self, job_id: str, round_id: int | None, error: PadsumError, min_retry_at: float) -> None:
+        if round_id is not None:
+            job_id = job_id or self._find_round_job_id(round_id)
+            self._add_effects(job_id, [Send(Decline(round_id, truncate_text(error), is_holding=False))])
+        elif job_id in self.jobs:
+            self.jobs[job_id].subscription.handle_failure(truncate_text(error), min_retry_at)
 
     def _handle_leader_message(self, job_id: str, message: CoordinatorMessage) -> Steps[None]:
         job = self.jobs.get(job_id)
@@ -556,11 +581,14 @@ class Hospital:
                 self._effects.append(VoidPads(request.round_id, {}))
             return
         try:
-            if isinstance(request, DrawPads):
-                self._wake_jobs([round_.job_id])
-                yield from self._upload_update(round_, pads)
-            elif (yield from self._calculate_round(round_, partial(round_.content.handle_fetched_pads, request, pads))):
-                yield from self._calculate_round(round_, round_.content.compute_response)
+            with convert_job_errors(round_.job_id):
+                if isinstance(request, DrawPads):
+                    self._wake_jobs([round_.job_id])
+                    yield from self._upload_update(round_, pads)
+                elif (
+                    yield from self._calculate_round(round_, partial(round_.content.handle_fetched_pads, request, pads))
+                ):
+                    yield from self._calculate_round(round_, round_.content.compute_response)
         except PadsumError as error:
             decline = Decline(request.round_id, truncate_text(error), is_holding=False)
             if isinstance(request, DrawPads):

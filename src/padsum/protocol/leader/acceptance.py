@@ -117,7 +117,8 @@ class Acceptor:
         for request in session.hello.subscriptions:
             self.handle_request(session, request)
         for job in self._jobs.values():
-            effects += set_job_id(job.handle_session(session), job.job_id)
+            with job.boundary:
+                effects += set_job_id(job.handle_session(session), job.job_id)
         return effects
 
     def _answer(self, session: Session, job_id: str, state: LogState) -> list[Effect]:
@@ -132,7 +133,9 @@ class Acceptor:
                 self._sessions.archive_requests[session.hospital_id, job_id] = session, request
                 return []
             return [Send([session.hospital_id], JobRemoved(job_id), job_id)]
-        return set_job_id(self._jobs[job_id].handle_request(session, request, state), job_id)
+        with self._jobs[job_id].boundary:
+            return set_job_id(self._jobs[job_id].handle_request(session, request, state), job_id)
+        return []
 
     def _reserve_window(self, session: Session, job: JobCoordinator, state: LogState) -> bool:
         """Return whether the requested catch-up of `job` may start now."""

@@ -87,24 +87,28 @@ class RoundOpener:
         effects: list[Effect] = []
         self._loading_deadline = min(self._loading_deadline, now + self._shared.settings.timeout_s)
         for job in changed_jobs:
-            if self._update_job(job, state, may_open, now):
-                if block := self._round_ids.request_block(state):
-                    effects.append(Commit(block))
-                if not job.rounds:
-                    effects += self._update_timeout(job)
+            with job.boundary:
+                if self._update_job(job, state, may_open, now):
+                    if block := self._round_ids.request_block(state):
+                        effects.append(Commit(block))
+                    if not job.rounds:
+                        effects += self._update_timeout(job)
         if now < self.deadline:
             return effects
         for index, job_id in enumerate(self.allocator.sort_jobs(self._due_times.pop_due_keys(now), now)):
             job = jobs[job_id]
             has_turn = index < MAX_DECISIONS_PER_POLL and now >= self._round_ids.available_at
-            if has_turn and may_open(job) and now >= max(job.get_slot_time(), self._get_open_time(job)):
-                job.planner.awaits_statistic = _awaits_statistic(job, jobs.values()) or (
-                    job.model.is_release() and now < self._loading_deadline and _has_unloaded_job(jobs, state)
-                )
-                effects += self._plan_round(job, now)
-                effects += self._update_report_interval(job, state, now)
-                job.record_delay(state, "", now)
-            self._update_job(job, state, may_open, now)
+            with job.boundary:
+                is_permitted = has_turn and not job.model_problem and may_open(job)
+                if is_permitted and now >= max(job.get_slot_time(), self._get_open_time(job)):
+                    job.planner.awaits_statistic = _awaits_statistic(job, jobs.values()) or (
+                        job.model.is_release() and now < self._loading_deadline and _has_unloaded_job(jobs, state)
+                    )
+                    effects += self._update_timeout(job)
+                    effects += self._plan_round(job, now)
+                    effects += self._update_report_interval(job, state, now)
+                    job.record_delay(state, "", now)
+                self._update_job(job, state, may_open, now)
         return effects
 
     def _update_job(
@@ -152,16 +156,16 @@ class RoundOpener:
         return [] if intervals.report_interval_s == previous_s else [Send(sessions.get_accepted_ids(), intervals)]
 
     def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
-        job_id, effects = job.job_id, self._update_timeout(job)
+        job_id = job.job_id
         allocation, timeout_s = self.allocator.allocate_key(job_id, now), self._running_jobs[job_id].timeout_s
         decision = job.plan_round(self._round_ids.peek_id(), timeout_s, allocation, now)
         self._unreported_jobs.pop(job_id, None)
         if isinstance(decision, Wait):
             if job.scheduler.unreported_ids:
                 self._unreported_jobs[job_id] = job
-            return effects
+            return []
         self._round_ids.assign_id(now)
-        effects += job.open_round(decision, now)
+        effects = job.open_round(decision, now)
         self.allocator.record_open(job_id, now)
         layout = decision.plan.layout
         load = len(layout.contributor_ids) + len(layout.holder_ids)

@@ -49,7 +49,10 @@ class QuarantineAggregator:
 
 @dataclass(frozen=True)
 class DecodeSum:
-    """Call `compute`, in any thread, and then answer with `handle_decoded_sum`. Its time is linear in `value_count`."""
+    """Call `compute`, in any thread, in the job's boundary. Its time is linear in `value_count`.
+
+    Then answer with `handle_decoded_sum`, also after a failure.
+    """
 
     round_id: int
     value_count: int
@@ -57,12 +60,35 @@ class DecodeSum:
 
 
 @dataclass(frozen=True)
+class PauseJob:
+    """The job has a `model_problem`, and opens no round until it has been paused and resumed."""
+
+    job_id: str
+
+
+@dataclass(frozen=True)
 class RecordEvent:
     event: Event
 
 
-# Answer a Calculate with `handle_calculation`.
-Effect = Send | Commit | Fence | FetchPartialSums | QuarantineAggregator | Calculate | DecodeSum | RecordEvent
+@dataclass(frozen=True)
+class CalculateForJob(Calculate):
+    """Answer with `handle_calculation`, unless `compute` raises an exception in the job's boundary."""
+
+    job_id: str
+
+
+Effect = (
+    Send
+    | Commit
+    | Fence
+    | FetchPartialSums
+    | QuarantineAggregator
+    | CalculateForJob
+    | DecodeSum
+    | PauseJob
+    | RecordEvent
+)
 
 
 def set_job_id(effects: Iterable[Effect], job_id: str) -> list[Effect]:

@@ -14,9 +14,10 @@ import msgspec
 from padsum.events import RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
 from padsum.masking.layout import get_pad_bytes
 from padsum.protocol.assignments import PlannedRound
-from padsum.protocol.calculations import CalculationQueue
+from padsum.protocol.calculations import Calculate, CalculationQueue
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.leader.effects import Commit, Effect, RecordEvent, Send
+from padsum.protocol.job_errors import InvariantError, JobBoundary, report_job_error
+from padsum.protocol.leader.effects import CalculateForJob, Commit, DecodeSum, Effect, PauseJob, RecordEvent, Send
 from padsum.protocol.leader.ended_rounds import EndedRounds
 from padsum.protocol.leader.health import FaultMemory, JobHealth
 from padsum.protocol.leader.lateness import LatenessMonitor
@@ -63,7 +64,10 @@ class JobMeasurements(msgspec.Struct, frozen=True):
 
 
 class JobCoordinator:
-    """Methods return their effects, and each input requests a poll. Without `history` it only tracks the hospitals."""
+    """Methods return their effects, and each input requests a poll. Without `history` it only tracks the hospitals.
+
+    Call them in `boundary`. An exception there abandons the job's rounds, and has the job paused.
+    """
 
     def __init__(
         self, job_id: str, shared: SharedState, state: LogState, history: ModelHistory | None, now: float
@@ -80,8 +84,9 @@ class JobCoordinator:
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
-        # Why a sum could not be applied, until the job is resumed.
+        # The first exception in `boundary`, until the job is resumed.
         self.model_problem = ""
+        self.boundary = JobBoundary(self._handle_failure)
         self._status = state.get_job(job_id).status
         self.lateness = LatenessMonitor(self.scheduler.grid)
         # The base-2 logarithm of the last plan's prime.
@@ -122,20 +127,34 @@ class JobCoordinator:
     ) -> list[Effect]:
         """Continue the rounds and the interval of an earlier leader. A round without a masked sum is abandoned."""
         job = state.get_job(self.job_id)
+        # These come first, since only a round that is here can be abandoned.
+        for entry in job.closed_entries:
+            if not (plan := cast(RoundClosed, entry.body).plan):
+                raise InvariantError(f"entry index={entry.index} is an active round without its plan")
+            self._add_round(plan, now)
         if wall_time is not None and job.scheduled_wall_time is not None:
             self._set_schedule(job, due_at := now - (wall_time - job.scheduled_wall_time))
             if job.saved_wall_time is not None and job.saved_wall_time >= job.scheduled_wall_time:
                 self.scheduler.inherit_round(wall_time - job.saved_wall_time, now)
             self.lateness.start_intervals(max(min(due_at, now), self.scheduler.due_at))
         effects: list[Effect] = []
-        for entry in job.closed_entries:
-            if not (plan := cast(RoundClosed, entry.body).plan):
-                raise RuntimeError(f"entry index={entry.index} is an active round without its plan")
-            round_ = self._add_round(plan, now)
-            if plan.round_id in masked_sums:
+        for entry, round_ in zip(job.closed_entries, self.rounds.values(), strict=True):
+            if (plan := round_.plan).round_id in masked_sums:
                 member_ids = self._sessions.select_planned_ids(plan)
                 effects += round_.start_unmasking(entry, masked_sums[plan.round_id], member_ids, now)
         return effects
+
+    def check_consistency(self, state: LogState, ended_round_id: int | None = None) -> None:
+        """Raise InvariantError if a failure has kept this job from adopting the last entry of `state`."""
+        job = state.get_job(self.job_id)
+        if self.model_problem and (
+            job.version.digest not in (b"", self.model.digest)
+            or not self.rounds.keys() >= set(job.active_round_ids)
+            or ended_round_id in self._shared.rounds
+        ):
+            raise InvariantError(
+                f"job_id={self.job_id} has not adopted entry index={state.index}: {self.model_problem}"
+            )
 
     def export_measurements(self, now: float) -> JobMeasurements:
         return JobMeasurements(
@@ -286,36 +305,42 @@ class JobCoordinator:
 
     def handle_decoded_sum(self, round_id: int, state: LogState) -> Effect:
         round_ = self.rounds[round_id]
+        round_.has_pending_effect = False
         commit = round_.build_final_commit(self.planner.widths)
-        self.model_problem = round_.model_problem or self.model_problem
         if round_.open_phase and isinstance(commit.body, RoundSaved) and (size_bytes := self._lost_key.pop_bytes()):
             commit = Commit(msgspec.structs.replace(commit.body, lost_key_bytes=size_bytes), commit.blobs)
-        return self._complete_commit(commit, state)
+        [effect] = self._issue_effects([commit], state)
+        return effect
 
     def handle_commit(self, commit: Commit, entry: Entry, now: float) -> list[Effect]:
         self.request_poll()
+        self.rounds[cast(RoundClosed | RoundSaved | RoundAbandoned, entry.body).round_id].has_pending_effect = False
         match body := entry.body:
             case RoundClosed(round_id):
                 round_ = self.rounds[round_id]
                 member_ids = self._sessions.select_planned_ids(round_.plan)
                 return round_.start_unmasking(entry, commit.blobs[0], member_ids, now)
             case RoundSaved(round_id, participant_ids):
-                self.lateness.record_saved_round(now)
                 self.round_duration_s = now - self.rounds[round_id].started_at
+                effects = self._end_round(round_id, Publish(entry, commit.blobs[0]), now)
+                self.lateness.record_saved_round(now)
                 self._round_outcome = f"the last round took {self.round_duration_s:.1f} s"
                 event = RoundSaveCommitted(
                     round_id, tuple(participant_ids), body.aggregate_digest, body.model_digest, job_id=self.job_id
                 )
-                return [RecordEvent(event), *self._end_round(round_id, Publish(entry, commit.blobs[0]), now)]
+                return [RecordEvent(event), *effects]
             case RoundAbandoned(round_id, reason):
                 self._round_outcome = f"round {round_id} was abandoned: {reason}"
                 effects = self._end_round(round_id, Abandon(round_id, self.job_id), now)
                 return [RecordEvent(RoundAbandonCommitted(round_id, reason)), *effects]
             case _:
-                raise RuntimeError(f"entry index={entry.index} was not requested by this leader")
+                raise InvariantError(f"entry index={entry.index} was not requested by this leader")
 
     def poll(self, state: LogState, now: float) -> list[Effect]:
         """Advance the active rounds, and set the time of the next poll."""
+        if self.model_problem and (failed_round := self.round) is not None:
+            failed_round.abort(self.model_problem)
+            return self._issue_effects(self._start_ending(state), state)
         self._update_states(now)
         effects: list[Effect] = []
         deadline, may_close = math.inf, True
@@ -329,19 +354,11 @@ class JobCoordinator:
                 self.scheduler.end_round(round_.plan.round_id, now)
         effects += self._finish_rounds(self._ended_rounds.pop_final_rounds(now), now)
         self._shared.job_deadlines.set_deadline(self.job_id, min(deadline, self._ended_rounds.deadline))
-        if self.history is not None and (oldest_round := self.round) is not None:
-            job = state.get_job(self.job_id)
-            effects += oldest_round.start_ending(
-                job,
-                state.privacy_costs.get_split_costs(self.history.model.job_id),
-                self.history.model,
-                self._shared.checkpoint_period,
-            )
-        return [self._complete_commit(effect, state) for effect in effects]
+        return self._issue_effects(effects + self._start_ending(state), state)
 
     def is_running(self, state: LogState) -> bool:
         is_finished = self.history is None or self.history.model.is_finished
-        return state.get_job(self.job_id).status == "running" and not is_finished
+        return state.get_job(self.job_id).status == "running" and not is_finished and not self.model_problem
 
     def record_delay(self, state: LogState, storage_problem: str, now: float) -> None:
         """Tell `lateness` what the next saved round waits for, after each poll."""
@@ -410,6 +427,34 @@ class JobCoordinator:
         )
         return [RecordEvent(event), *sends]
 
+    def _handle_failure(self, error: Exception) -> None:
+        if not self.model_problem:
+            self.model_problem = str(report_job_error(error, self.job_id)) or type(error).__name__
+            self._shared.deferred_effects.append(PauseJob(self.job_id))
+            self.request_poll()
+        for round_ in self.rounds.values():
+            round_.abort(self.model_problem)
+            self.request_poll()
+
+    def _start_calculation(self, calculation: Calculate) -> None:
+        self._shared.deferred_effects.append(CalculateForJob(calculation.compute, calculation.finish, self.job_id))
+
+    def _start_ending(self, state: LogState) -> list[Effect]:
+        if self.history is None or (oldest_round := self.round) is None:
+            return []
+        costs, period = state.privacy_costs.get_split_costs(self.model.job_id), self._shared.checkpoint_period
+        return oldest_round.start_ending(state.get_job(self.job_id), costs, self.model, period)
+
+    def _issue_effects(self, effects: Iterable[Effect], state: LogState) -> list[Effect]:
+        """This is a method's last step, so no exception can lose an effect that counts as pending."""
+        effects = [self._complete_commit(effect, state) for effect in effects]
+        for effect in effects:
+            if isinstance(
+                item := getattr(effect, "body", effect), RoundClosed | RoundSaved | RoundAbandoned | DecodeSum
+            ):
+                self.rounds[item.round_id].has_pending_effect = True
+        return effects
+
     def _get_schedule(self, job: JobState) -> tuple[float, float | None]:
         return self._shared.settings.interval_s if job.interval_s is None else job.interval_s, job.scheduled_wall_time
 
@@ -420,16 +465,14 @@ class JobCoordinator:
 
     def _get_history(self) -> ModelHistory:
         if self.history is None:
-            raise RuntimeError(f"job_id={self.job_id} has a round without a model")
+            raise InvariantError(f"job_id={self.job_id} has a round without a model")
         return self.history
 
     def _get_successor_time(self, round_: LeaderRound) -> float:
         return round_.get_successor_time(self._overlap, len(self.subscriptions.cohort_ids))
 
     def _add_round(self, plan: RoundPlan, now: float) -> LeaderRound:
-        round_ = LeaderRound(
-            plan, self.timing, CalculationQueue(plan.task.length, self._shared.calculations.append), now
-        )
+        round_ = LeaderRound(plan, self.timing, CalculationQueue(plan.task.length, self._start_calculation), now)
         self.rounds[plan.round_id] = self._shared.rounds[plan.round_id] = round_
         self._shared.round_job_ids[plan.round_id] = self.job_id
         return round_
@@ -464,13 +507,13 @@ class JobCoordinator:
 
     def _end_round(self, round_id: int, outcome: Publish | Abandon, now: float) -> list[Effect]:
         round_, history = self.rounds.pop(round_id), self._get_history()
+        del self._shared.rounds[round_id]
         if isinstance(outcome, Publish) and round_.next_model is not None:
             history.append(outcome, round_.next_model)
             if round_.open_phase is None:
                 self.scheduler.inherit_round(now - round_.started_at, now)
         self.scheduler.end_round(round_id, now)
         overdue_ids = self._sessions.select_accepted_ids(round_.get_overdue_ids(now) | round_.get_unanswered_ids())
-        del self._shared.rounds[round_id]
         self._sessions.record_round_end(round_.plan)
         self.subscriptions.record_round_end(round_id, history.model.digest, overdue_ids)
         self._liveness.mark_changed([*self.subscriptions.by_hospital, *overdue_ids])

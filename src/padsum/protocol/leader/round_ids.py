@@ -2,6 +2,7 @@
 
 import math
 
+from padsum.protocol.job_errors import InvariantError
 from padsum.protocol.log import LogState, RoundsReserved
 from padsum.scheduling.settings import MAX_IDS_PER_S
 
@@ -41,5 +42,5 @@ class RoundIds:
     def assign_id(self, now: float) -> None:
         """A round opens with the ID of `peek_id`."""
         if now < self.available_at:
-            raise RuntimeError(f"no round ID is available at now={now}; available_at={self.available_at}")
+            raise InvariantError(f"no round ID is available at now={now}; available_at={self.available_at}")
         self._unused_ids, self._assigned_at = self._unused_ids[1:], now

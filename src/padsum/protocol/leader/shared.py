@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 
 from padsum.masking.policy import Policy
-from padsum.protocol.calculations import Calculate
 from padsum.protocol.deadlines import DeadlineQueue
+from padsum.protocol.leader.effects import Effect
 from padsum.protocol.leader.health import HospitalHealth
 from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions
@@ -28,7 +28,7 @@ class SharedState:
     # By round ID: the active rounds of all jobs, oldest first, and the job of each round that still takes messages.
     rounds: dict[int, LeaderRound] = field(default_factory=dict)
     round_job_ids: dict[int, str] = field(default_factory=dict)
-    # The effects of the rounds' calculation queues, until the next poll.
-    calculations: list[Calculate] = field(default_factory=list)
+    # The effects of the rounds' calculation queues and of the jobs' boundaries, until the next poll.
+    deferred_effects: list[Effect] = field(default_factory=list)
     # When each job needs its next poll.
     job_deadlines: DeadlineQueue[str] = field(default_factory=DeadlineQueue)

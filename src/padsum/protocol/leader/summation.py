@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Container
-from functools import partial
+from functools import cached_property, partial
 
 from padsum.masking.coder import MaskedSum
 from padsum.masking.errors import FieldError, TagError
@@ -40,8 +40,7 @@ class Summation(Listing):
         # The senders whose payloads wait in `calculations`.
         self.unverified_ids: set[int] = set()
         self._calculations = calculations
-        # Only calculations use `_own_uploads`. `_own_ids` are the senders that they have added.
-        self._own_uploads = RoundUploads(self._coder)
+        # The senders that calculations have added to `_own_uploads`.
         self._own_ids: set[int] = set()
         self._is_merging = False
         # The commit, or the senders of the wrong partial sums.
@@ -52,6 +51,11 @@ class Summation(Listing):
         self._partial_sums: dict[SenderIds, bytes] = {}
         self._lost_times: dict[int, float] = {}
         self._timeout_at = math.inf
+
+    @cached_property
+    def _own_uploads(self) -> RoundUploads:
+        """Only calculations use it. It is created on demand, so that `release_payloads` needs no memory."""
+        return RoundUploads(self._coder)
 
     def has_upload(self, hospital_id: int) -> bool:
         return hospital_id in self.manifests or hospital_id in self.unverified_ids
@@ -129,7 +133,7 @@ class Summation(Listing):
     def release_payloads(self) -> None:
         """Free the uploads' memory once the round is closed or lost. Acknowledgements may still be added."""
         self.is_released, self.deadline = True, math.inf
-        self._own_uploads = RoundUploads(self._coder)  # Its pages are not allocated until they are written.
+        self.__dict__.pop("_own_uploads", None)
         self._sender_ids_by_aggregator, self._requests, self._partial_sums, self._lost_times = {}, {}, {}, {}
 
     def _store_payload(
