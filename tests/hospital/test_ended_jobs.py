@@ -37,3 +37,12 @@ async def test_job_without_a_further_offer_stops_with_its_costs(config, status, 
     # The daemon observes the last offers again after a roster change.
     jobs.observe_offer(offers[0])
     assert [job.status for job in site.jobs.values()] == ["stopped", status]
+
+
+@pytest.mark.parametrize("is_signed", [True, False])
+async def test_only_a_signed_offer_gives_a_lost_job_its_budget(config, is_signed):
+    jobs, _ = create_jobs(config)
+    model = create_model(JobSpec(), signer=create_operator_signer() if is_signed else None)
+    jobs.synchronize_costs({model.job_id: SiteCosts("lost", costs={"train": 0.0})})
+    jobs.observe_offer(JobOffer(model.job_id, model.describe_job(), "stopped"))
+    assert jobs._learning.budget.ledger.get_lifetime_cost() == model.progress.budget * is_signed

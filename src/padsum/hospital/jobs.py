@@ -179,6 +179,8 @@ class HospitalJobs:
     def observe_offer(self, offer: JobOffer) -> None:
         if self._site is not None and self._site.observe_offer(offer):
             self._handle_change()
+        if self._site is not None and (job := self._site.jobs.get(offer.job_id)) and job.signer_name is not None:
+            self._learning.budget.bound_lost_job(job.job_id, job.settings)
         if offer.status == "stopped":
             self._set_active(offer.job_id, False)
 
