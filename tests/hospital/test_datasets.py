@@ -75,6 +75,13 @@ async def test_job_follows_the_addition_and_the_removal_of_its_data_set(config, 
     await wait_until_async(lambda: not pinned_descriptors)
 
 
+async def test_removal_of_a_data_set_denies_an_encoded_update_at_once(config, jobs):
+    _, model = await import_dataset(config, jobs, "adults")
+    assert not jobs._site.find_denial("update", model)
+    remove_dataset(config, "adults")
+    assert "no data set" in jobs._site.find_denial("update", model)
+
+
 async def test_update_from_a_replaced_import_is_not_sent(config, jobs):
     contributor, model = await import_dataset(config, jobs, "adults")
     contribution, import_id = contributor.compute(model), jobs.get_import_id(model)
