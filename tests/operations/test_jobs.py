@@ -3,6 +3,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
@@ -44,13 +45,15 @@ def test_configured_job_has_the_default_label_policy(tmp_path, is_signed):
 def test_configured_job_that_was_signed_with_other_initial_parameters_starts_unsigned():
     model = create_model(job := JobSpec(parameter_count=1000))
     signed_job = create_model(job, model.parameters + 1, create_operator_signer()).progress.signed_job
-    progress = create_configured_model(mock.Mock(load_signed_job=lambda: signed_job), job).progress
+    config = mock.Mock(load_signed_job=lambda: signed_job, roster=mock.Mock(cluster_version=CLUSTER_VERSION))
+    progress = create_configured_model(config, job).progress
     assert progress.signed_job.signature is None
 
 
 async def test_started_job_has_the_default_label_policy(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
+    client.get_roster.return_value = client.config.signed_roster.roster
     client.reserve_job_number.return_value, client.start_job.return_value = 1, StartedJob("running")
     assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).model.job.label_policy == LabelPolicy()
 
@@ -58,6 +61,7 @@ async def test_started_job_has_the_default_label_policy(tmp_path):
 async def test_schedule_is_not_signed_and_a_taken_number_is_replaced(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
+    client.get_roster.return_value = client.config.signed_roster.roster
     client.reserve_job_number.side_effect = [4, 5]
     client.start_job.side_effect = [JobNumberTakenError(), StartedJob("running")]
     submission = await start_job(client, JobSpec(parameter_count=1000, interval_s=0, weight=2), None, print)
