@@ -18,12 +18,14 @@ Severity = Literal["critical", "warning", "notice"]
 
 # The hospital states that a site's administrator has chosen.
 SITE_STATES = get_args(Abstention)
+STRICTER_POLICY_PREFIX = "its policy is stricter: "
 
 
 class Problem(msgspec.Struct, frozen=True):
     """docs/monitoring.md lists the causes. `subject` is the coordinator or key source, if there is only one.
 
-    `job_numbers` is empty unless the problem concerns only some of the active jobs.
+    `job_numbers` is empty unless the problem concerns only some of the active jobs. `is_transient` marks a
+    `hospital_error` of hospitals that accept the job, such as a penalty after a failed round.
     """
 
     severity: Severity
@@ -33,6 +35,7 @@ class Problem(msgspec.Struct, frozen=True):
     subject: str = ""
     hospital_ids: tuple[int, ...] = ()
     job_numbers: tuple[int, ...] = ()
+    is_transient: bool = False
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -58,6 +61,11 @@ class HospitalStatus(msgspec.Struct, frozen=True):
     remaining_epsilon: float | None = None
     # A job's saved rounds since the last one that lists the hospital; of several jobs, the highest count.
     missed_round_count: int = 0
+
+    @property
+    def declines_job(self) -> bool:
+        """Whether, in a running job, its own limits, policy or computation keep it from contributing."""
+        return bool(self.problem) and (self.state == "idle" or self.problem.startswith(STRICTER_POLICY_PREFIX))
 
     @property
     def is_available(self) -> bool:

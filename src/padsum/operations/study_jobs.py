@@ -106,6 +106,7 @@ def describe_blocking_refusals(status: FederationStatus, job_id: str) -> str | N
         item
         for item in status.health.problems
         if item.cause in _REFUSAL_CAUSES
+        and not item.is_transient
         and job.number in (item.job_numbers or (job.number,))
         and cohort_ids.intersection(item.hospital_ids)
     ]

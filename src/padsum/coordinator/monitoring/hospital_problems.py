@@ -50,6 +50,7 @@ def find_hospital_problems(findings: LeaderFindings) -> Iterator[Problem]:
             _HOSPITAL_DETAILS.get(cause, ""),
             hospital_ids=tuple(hospital.hospital_id for hospital in group),
             job_numbers=job_numbers,
+            is_transient=cause == "hospital_error" and not group[0].declines_job,
         )
 
 

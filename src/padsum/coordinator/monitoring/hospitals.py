@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from padsum.compatibility import describe_outdated_release
 from padsum.coordinator.monitoring.recent_rounds import MIN_JUDGED_ROUND_COUNT
-from padsum.coordinator.status import HospitalStatus
+from padsum.coordinator.status import STRICTER_POLICY_PREFIX, HospitalStatus
 from padsum.learning.job import MAX_EPSILON
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.protocol.leader.job import JobCoordinator
@@ -116,7 +116,7 @@ def _describe_hospital(
     else:
         state = "idle" if is_finished or job_state.status != "running" or report.problem else "training"
     problems = [
-        shortfall and f"its policy is stricter: {shortfall}",
+        shortfall and STRICTER_POLICY_PREFIX + shortfall,
         penalty and penalty.reason,
         report and report.problem,
         refusal and refusal.problem,
