@@ -57,6 +57,14 @@ def test_hospital_killed_while_it_holds_pads_breaks_nothing(history):
     assert set(get_statuses(history.verify()).values()) == {"held"}
 
 
+def test_lost_end_of_one_hospital_log_leaves_its_pads_and_versions_unchecked(history):
+    index, _ = history.find_event("hospital-4", events.PlanAccepted, round_id=5)
+    del history.events["hospital-4"][index:]
+    verification = history.verify()
+    statuses = get_statuses(verification)
+    assert (statuses["P2"], statuses["P4"], verification.violations) == ("incomplete", "incomplete", [])
+
+
 @pytest.mark.parametrize("round_id", [2, 5])
 def test_save_that_only_the_replicas_files_record_is_checked(history, round_id):
     history.remove_event("coordinator-0", events.RoundSaveCommitted, round_id=round_id)

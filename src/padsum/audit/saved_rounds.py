@@ -120,6 +120,14 @@ class SavedRoundChecker:
         if missing_ids := sorted(listed_ids - logged_ids):
             message = f"no log was found of hospital_ids={missing_ids}, which saved rounds list"
             self._findings.add_shared_gap(("P2", "P4"), message)
+        logged = build_mask(logged_ids)
+        for round_id, round_facts in sorted(self._facts.rounds.items()):
+            listed = build_mask(key for save in round_facts.saves for key in save.participant_ids)
+            if unrecorded_ids := list_ids(listed & logged & ~round_facts.maskers):
+                message = (
+                    f"the logs of hospital_ids={unrecorded_ids} lack their upload in the saved round_id={round_id}"
+                )
+                self._findings.add_shared_gap(("P2", "P4"), message)
 
     def _compare_logs(self) -> None:
         for (first_id, first), (second_id, second) in combinations(self._replicas.items(), 2):
