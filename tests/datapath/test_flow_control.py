@@ -54,6 +54,13 @@ async def run_ready_tasks():
         await asyncio.sleep(0)
 
 
+def build_upload(round_id, payload):
+    script = Script()
+    script.delay_messages(Upload, [0])
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    return msgspec.structs.replace(script.get_in_transit(0, Upload)[0], round_id=round_id, payload=payload)
+
+
 class DataPath:
     """`to_aggregator` and `to_leader` are the ends of the link. `notices` has all that the leader has received."""
 
@@ -214,6 +221,21 @@ async def test_responses_wait_for_a_slow_link_and_delay_no_other_message(path, m
     assert sorted(item.message.round_id for item in responses) == list(range(1, response_count + 1))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload that is forwarded whole is urgent")
+async def test_upload_that_an_aggregator_forwards_whole_delays_no_other_message(path):
+    path.link.send(messages.Configure(2 * MODEL_BYTES, 0.25, adds_uploads=False))
+    await run_ready_tasks()
+    path.to_leader.pause_writing()
+    path.hospital.send(build_upload(1, bytes(MODEL_BYTES)))
+    path.hospital.send(Heartbeat(is_receiving=True))
+    await run_ready_tasks()
+    await asyncio.sleep(0.01)  # The batch interval.
+    path.to_leader.resume_writing()
+    await run_ready_tasks()
+    types = [type(item.message) for item in path.notices if isinstance(item, messages.Received)]
+    assert types.index(Heartbeat) < types.index(Upload)
+
+
 def test_first_delivery_has_the_encoding_of_any_other():
     fields = [0], b"frame"
     assert msgspec.msgpack.encode(messages.DeliverFirst(*fields)) == msgspec.msgpack.encode(messages.Deliver(*fields))
@@ -234,21 +256,13 @@ def sender():
     def send_masked(message, job_id):
         uplink.send_masked(message, encode_message(message), lambda: True, job_id)
 
-    script = Script()
-    script.delay_messages(Upload, [0])
-    script.run_until(lambda: script.get_in_transit(0, Upload))
-    [upload] = script.get_in_transit(0, Upload)
-    return SimpleNamespace(
-        send_masked=send_masked,
-        read_round_ids=read_round_ids,
-        build_upload=lambda round_id, payload: msgspec.structs.replace(upload, round_id=round_id, payload=payload),
-    )
+    return SimpleNamespace(send_masked=send_masked, read_round_ids=read_round_ids)
 
 
 async def test_large_response_overtakes_only_its_own_job(sender):
-    sender.send_masked(sender.build_upload(2, bytes(MODEL_BYTES)), "large")
+    sender.send_masked(build_upload(2, bytes(MODEL_BYTES)), "large")
     sender.send_masked(Response(1, bytes(MODEL_BYTES)), "large")
-    sender.send_masked(sender.build_upload(4, b"small"), "small")
+    sender.send_masked(build_upload(4, b"small"), "small")
     sender.send_masked(Response(3, b"small"), "small")
     assert await sender.read_round_ids() == [3, 4, 1, 2]
 
@@ -256,5 +270,5 @@ async def test_large_response_overtakes_only_its_own_job(sender):
 async def test_uploads_of_many_jobs_may_exceed_the_limit_on_unsent_bytes(sender, monkeypatch):
     monkeypatch.setattr(connection_module, "MAX_UNSENT_BYTES", MODEL_BYTES)
     for round_id in range(1, 7):
-        sender.send_masked(sender.build_upload(round_id, bytes(MODEL_BYTES)), str(round_id))
+        sender.send_masked(build_upload(round_id, bytes(MODEL_BYTES)), str(round_id))
     assert sorted(await sender.read_round_ids()) == list(range(1, 7))
