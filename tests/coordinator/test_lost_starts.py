@@ -90,6 +90,32 @@ async def test_operators_stop_closes_the_costs_only_of_a_job_that_cannot_have_ru
     assert memory_log.state.privacy_costs.jobs[model.job_id].state == expected_state
 
 
+@pytest.mark.parametrize(("offered_revision", "is_ended"), [(1, False), (2, True), (None, True)])
+async def test_job_ends_without_a_cost_if_a_hospital_has_seen_a_later_revision_or_a_stop(offered_revision, is_ended):
+    async with run_term(memory_log := MemoryLog(), max_active_jobs=1) as control:
+        first, model = await start_job(control), await start_job(control)
+        await update_job(control, model, rounds=model.job.rounds + 1)
+    memory_log.apply_body(LogRecovered(1000, is_forced=True))
+    memory_log.apply_body(JobScheduled(first.job_id, "stopped", JobSchedule()))
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf)
+        control.term.leader.sessions.budgets[0] = BudgetReport(offered_revisions={model.job_id: offered_revision})
+        await wait_for_statuses(control, "stopped", "stopped" if is_ended else "running")
+    assert list_cost_states(memory_log) == ["lost", "closed" if is_ended else "open"]
+
+
+async def test_changed_job_that_has_also_run_ends_with_its_whole_budget():
+    model = await recover_queue(memory_log := MemoryLog())
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        budgets = control.term.leader.sessions.budgets
+        budgets[0] = BudgetReport(offered_revisions={model.job_id: 1})
+        await control.term.wait_for_model(model.job_id)
+        assert not control._list_lost_starts()
+        budgets[1] = BudgetReport(lost_budgets={model.job_id: (1, 0.1)})
+        await wait_for_statuses(control, "stopped", "stopped", "queued")
+    assert list_cost_states(memory_log) == ["lost", "lost"]
+
+
 def test_recovery_lists_a_queued_job_as_ended_if_a_hospital_has_shown_it_to_any_coordinator():
     jobs = [requests.JobInfo(number, 0.0, status="queued", name="q", job_id=f"a{number}") for number in (2, 3)]
     kept, other = (

@@ -1,14 +1,16 @@
-"""A site follows the end of a job whose model the leader cannot serve."""
+"""A site follows the end of a job whose model the leader cannot serve, and remembers the changes of a queued job."""
 
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.jobs import HospitalJobs
 from padsum.hospital.site import Site
-from padsum.learning.job import JobSpec
-from padsum.learning.model import create_model
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import JobSpec, PrivacySettings
+from padsum.learning.model import create_model, sign_update
 from padsum.protocol.costs import SiteCosts
 from padsum.protocol.messages import JobOffer
 from tests.support.operators import AUTHORITY, create_operator_signer
@@ -46,3 +48,36 @@ async def test_only_a_signed_offer_gives_a_lost_job_its_budget(config, is_signed
     jobs.synchronize_costs({model.job_id: SiteCosts("lost", costs={"train": 0.0})})
     jobs.observe_offer(JobOffer(model.job_id, model.describe_job(), "stopped"))
     assert jobs._learning.budget.ledger.get_lifetime_cost() == model.progress.budget * is_signed
+
+
+@pytest.mark.parametrize("change", ["update", "stop", "unsigned update", "none"])
+async def test_restarted_site_reports_and_refuses_a_queued_job_whose_change_the_log_has_lost(config, change):
+    jobs, signer = create_jobs(config)[0], create_operator_signer()
+    model = changed = create_model(JobSpec(), signer=signer)
+    jobs.observe_offer(JobOffer(job_id := model.job_id, model.describe_job(), "queued"))
+    if change == "stop":
+        jobs.synchronize_costs({job_id: SiteCosts("closed")})
+    elif change != "none":
+        settings = replace(model.job, privacy=PrivacySettings(epsilon=1))
+        changed = model.update_job(sign_update(model.progress, settings, signer if change == "update" else None))
+        jobs.observe_offer(JobOffer(job_id, changed.describe_job(), "queued"))
+    jobs._learning.budget.ledger.store_changes()
+
+    jobs, _ = create_jobs(config)
+    jobs.synchronize_costs({})
+    jobs.observe_offer(JobOffer(job_id, model.describe_job(), "queued"))
+
+    report, budget = jobs.build_budget_report(), jobs._learning.budget
+    assert report.offered_revisions == {"update": {job_id: 1}, "stop": {job_id: None}}.get(change, {})
+    assert not report.lost_budgets
+    if change == "stop":
+        with pytest.raises(JobRefusedError, match="has ended"):
+            budget.check_admission(model.progress)
+    elif change == "update":
+        with pytest.raises(JobRefusedError, match="revision=0 does not follow revision=1"):
+            budget.accept_revision(model.progress)
+        # A new offer needs the same checks as before, such as that of its certificate's expiry.
+        assert not budget.has_accepted(job_id, changed.progress.signed_job)
+        budget.accept_revision(changed.progress)
+    else:
+        budget.accept_revision(model.progress)

@@ -40,7 +40,7 @@ logger = logging.getLogger(__name__)
 
 
 class JobControl:
-    """Belongs to one term. No queued job starts until `is_log_verified`, and none that may have run already."""
+    """Belongs to one term. No queued job starts until `is_log_verified`, and none that a recovery has outdated."""
 
     def __init__(
         self,
@@ -198,7 +198,7 @@ class JobControl:
         job_id = next((key for key, job in self.term.leader.state.jobs.items() if job.status == "queued"), None)
         if job_id is None or not self._has_free_slot() or not self._is_log_verified():
             return None
-        return None if self._may_have_run(job_id) else job_id
+        return None if self._may_have_run(job_id) or lost_starts.has_lost_change(self.term.leader, job_id) else job_id
 
     def _may_have_run(self, job_id: str) -> bool:
         return lost_starts.may_have_run(self.term.leader, self._policy, job_id, self._collect_witnessed_ids())
@@ -209,13 +209,15 @@ class JobControl:
         if not job_ids or not self._is_log_verified():
             return []
         witnessed_ids = self._collect_witnessed_ids()
-        return [job_id for job_id in job_ids if lost_starts.has_lost_start(leader, job_id, witnessed_ids)]
+        return [job_id for job_id in job_ids if lost_starts.must_end(leader, self._policy, job_id, witnessed_ids)]
 
     async def _end_lost_start(self, job_id: str) -> None:
         async with self.term.quiesce_job(job_id):
             if job_id in self._list_lost_starts():
                 await self._set_status(job_id, "stopped")
-                logger.warning("stopped: the job has run in the log that a recovery has lost", extra={"job_id": job_id})
+                logger.warning(
+                    "stopped: the job has run or changed in the log that a recovery has lost", extra={"job_id": job_id}
+                )
 
     async def _start_queued_job(self, job_id: str) -> None:
         async with self.term.lock_job(job_id):
@@ -273,6 +275,8 @@ class JobControl:
             reason = lost_starts.describe_awaited_hospitals(self.term.leader, self._policy, job_id)
             raise JobStateError(reason or f"job {job.name!r} has run before `padsum recover`; start a new one")
         model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
+        if lost_starts.has_lost_change(self.term.leader, job_id):
+            raise JobEndedError(f"job {job.name!r} was updated or stopped before `padsum recover`; start a new one")
         is_neutral = has_settings(model.progress, request.signed_job.decode_statement().job)
         if job.status is None or (job.status == "stopped" and not is_neutral):
             raise _build_stopped_error(job)

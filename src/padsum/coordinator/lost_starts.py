@@ -1,7 +1,8 @@
-"""Decides whether a job that a recovered log has as queued may have run in the entries that the recovery has lost.
+"""Decides whether a job that a recovered log has as queued may have run or changed in the entries that are lost.
 
 Such a job never starts. Its stop marks its costs as "lost", which the status and the sites' accounts then follow as for
-any job that a recovery has ended. See journal/decisions/queued-jobs-after-recovery.md.
+any job that a recovery has ended. A job that an operator has updated or stopped in those entries never starts either.
+See journal/decisions/queued-jobs-after-recovery.md.
 """
 
 from collections.abc import Set
@@ -27,6 +28,20 @@ def has_lost_start(leader: Leader, job_id: str, witnessed_ids: Set[str]) -> bool
         return False
     is_reported = any(job_id in report.lost_budgets for report in leader.sessions.budgets.values())
     return is_reported or job_id in witnessed_ids or job_id in leader.state.privacy_costs.jobs
+
+
+def has_lost_change(leader: Leader, job_id: str) -> bool:
+    """Return whether a hospital has seen a stop or a later revision of this queued job. It needs the job's model."""
+    if not is_recovered_in_queue(leader.state.get_job(job_id)) or job_id not in leader.jobs:
+        return False
+    revisions = (report.offered_revisions.get(job_id, 0) for report in leader.sessions.budgets.values())
+    return any(revision is None or revision > leader.jobs[job_id].model.revision for revision in revisions)
+
+
+def must_end(leader: Leader, policy: Policy, job_id: str, witnessed_ids: Set[str]) -> bool:
+    """A changed job stays queued until it is known whether it has also run, which decides its costs."""
+    is_changed = has_lost_change(leader, job_id) and not count_awaited_hospitals(leader, policy, job_id)
+    return is_changed or has_lost_start(leader, job_id, witnessed_ids)
 
 
 def count_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> int:

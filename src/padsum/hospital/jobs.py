@@ -234,6 +234,10 @@ class HospitalJobs:
     def _handle_change(self) -> None:
         """The jobs compete for the lifetime budget, so a change of one can admit another."""
         if (site := self._site) is not None:
+            for job in site.jobs.values():
+                if job.signer_name is not None:
+                    is_closed = self._job_costs.get(job.job_id, SiteCosts()).state == "closed"
+                    self._learning.budget.record_offer(job.job_id, job.revision, is_closed and job.status == "stopped")
             self._learning.set_candidates(
                 (job.number or 0, job.job_id, job.settings) for job in site.jobs.values() if site.may_admit(job)
             )

@@ -227,7 +227,8 @@ def _describe_outcome(outcome: JobOutcome) -> Iterator[str]:
             f"{name} ends: it has started since that log, and all its rounds are lost.{budget} A hospital keeps its "
             f"last model: `padsum export BUNDLE --job {job.job_id}`."
             if outcome.is_ended
-            else f"{name} stays queued. It ends instead if a hospital that connects later shows that it has started."
+            else f"{name} stays queued, with the settings in that log. It ends instead if a hospital shows that it has "
+            "been started, updated or stopped since."
         )
         return
     if earlier_count is not None:

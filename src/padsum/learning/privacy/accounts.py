@@ -37,7 +37,7 @@ class PatientSelection(msgspec.Struct, frozen=True, order=True, forbid_unknown_f
 
 
 class JobRevision(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
-    """`digest` is that of the signed statement. `job_number` is 0 if the statement has none.
+    """`digest` is that of the signed statement, or empty if it was only offered. `job_number` is 0 if it has none.
 
     `accounting_digest` is a result of `compute_accounting_digest`, or empty in the account of an earlier release.
     """
@@ -95,6 +95,12 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
         return max(self.spent_cost, self.budget * (self.state == "open"))
 
     @property
+    def is_only_offered(self) -> bool:
+        """Whether the site knows the job only from offers, which do not show that it has started."""
+        has_cost = self.budget or self.spent_cost or self.is_unprotected or self.is_logged_unprotected
+        return not (self.accepted.digest or has_cost) and self.state in ("seen", "closed")
+
+    @property
     def secret_id(self) -> str:
         """That of all selections. It is empty unless they name every patient whom the job may have read."""
         secret_ids = {selection.secret_id for selection in self.selections.values()}
@@ -106,6 +112,13 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
     def add_selection(self, selection_id: str, selection: PatientSelection) -> "JobAccount":
         return replace(self, selections=self._get_charged_selections() | {selection_id: selection})
+
+    def add_offer(self, revision: int, is_stopped: bool) -> "JobAccount":
+        """Keep the signed revision or the stop of a job that the site has not accepted, since a log can lose them."""
+        if not self.is_only_offered:
+            return self
+        accepted = replace(self.accepted, revision=max(self.accepted.revision, revision))
+        return replace(self, state="closed" if is_stopped else self.state, accepted=accepted)
 
     def add_cohort(self, hospital_ids: Iterable[int]) -> "JobAccount":
         return replace(self, cohort_ids=tuple(sorted({*(self.cohort_ids or ()), *hospital_ids})))

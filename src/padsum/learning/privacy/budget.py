@@ -159,6 +159,11 @@ class HospitalBudget:
         if job.attempted_round_count is None and unsaved_count > 0:
             job.attempted_round_count, job.attempt_count = progress.round_count, unsaved_count + 1
 
+    def record_offer(self, job_id: str, revision: int, is_stopped: bool) -> None:
+        """Refuse from now on the revisions before this signed one, or with `is_stopped` all."""
+        if revision or is_stopped:
+            self.ledger.update_account(job_id, lambda account: account.add_offer(revision, is_stopped))
+
     def has_accepted(self, job_id: str, signed_job: SignedJob) -> bool:
         return self.ledger.get_account(job_id).accepted.digest == hashlib.sha256(signed_job.content).hexdigest()
 
@@ -171,7 +176,8 @@ class HospitalBudget:
         if signed_job is not None and signed_job != self._jobs[job_id].accepted_job:
             digest, statement = hashlib.sha256(signed_job.content).hexdigest(), signed_job.decode_statement()
             accepted = self.ledger.get_account(job_id).accepted
-            if progress.revision <= accepted.revision and accepted.digest not in ("", digest):
+            is_other_statement = progress.revision == accepted.revision and accepted.digest not in ("", digest)
+            if progress.revision < accepted.revision or is_other_statement:
                 raise JobRefusedError(
                     f"the job's revision={progress.revision} does not follow revision={accepted.revision}, which this "
                     "hospital has accepted"
@@ -256,14 +262,19 @@ class HospitalBudget:
             for name, scope in self.dataset_scopes.items()
             if scope != EVERY_PATIENT
         }
+        offered_revisions = {
+            job_id: None if account.state == "closed" else account.accepted.revision
+            for job_id in self._unlogged_job_ids
+            if (account := self.ledger.get_account(job_id)).is_only_offered
+        }
         lost_budgets = {
             job_id: (account.accepted.revision, account.budget)
             for job_id in (*self._lost_job_ids, *self._unlogged_job_ids)
+            if job_id not in offered_revisions
             if (account := self.ledger.get_account(job_id)).budget or job_id not in self._lost_job_ids
         }
-        return BudgetReport(
-            max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta, job_number, dataset_costs, lost_budgets
-        )
+        remaining_cost, delta = max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta
+        return BudgetReport(remaining_cost, delta, job_number, dataset_costs, lost_budgets, offered_revisions)
 
     def find_shortage(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> str | None:
         """Return a message unless the budget of `scope` covers the whole job, beside all that the site has admitted."""

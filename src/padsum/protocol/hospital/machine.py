@@ -654,7 +654,9 @@ class Hospital:
         lost_budgets = {
             key: item for key, item in report.lost_budgets.items() if key in self._job_costs or key in offered_ids
         }
-        status = SiteStatus(self._host.get_abstention(None), structs.replace(report, lost_budgets=lost_budgets))
+        offered_revisions = {key: item for key, item in report.offered_revisions.items() if key in offered_ids}
+        report = structs.replace(report, lost_budgets=lost_budgets, offered_revisions=offered_revisions)
+        status = SiteStatus(self._host.get_abstention(None), report)
         if self.roster.cluster_version >= RESTRICTIONS_CLUSTER_VERSION and (
             content := self._host.encode_restrictions()
         ):
