@@ -147,38 +147,37 @@ async def test_unconfirmed_entry_hides_no_loss_of_all_models(log, is_start_commi
 
 
 async def finish_job(log):
-    """Return the job's ID and its saved rounds."""
-    job_id, bodies = await log.start_job("a", rounds=2), []
-    while not log.state.jobs[job_id].is_finished:
-        bodies.append((await log.save_round(job_id)).body)
-    return job_id, bodies
+    """Return the job's ID and the entry of its only round."""
+    entry = await log.save_round(job_id := await log.start_job("a", rounds=1))
+    assert log.state.jobs[job_id].is_finished
+    return job_id, entry
 
 
 @pytest.mark.parametrize("expected_status", ["finished", "stopped", "ended"])
 async def test_finished_job_stays_finished_only_with_its_last_model(log, expected_status):
-    job_id, bodies = await finish_job(log)
+    job_id, entry = await finish_job(log)
     first_digest, archive = log.state.jobs[job_id].checkpoint.digest, Archive(log, log.directory)
     await archive.list_jobs()
-    lost_digests = {"finished": [], "stopped": [bodies[0].aggregate_digest], "ended": [first_digest]}
+    lost_digests = {"finished": [], "stopped": [entry.body.aggregate_digest], "ended": [first_digest]}
     log.blobs.delete_blobs(lost_digests[expected_status])
     await log.force_recovery()
 
-    await log.end_jobs(ModelLoss((first_digest,), (bodies[-1].model_digest,)))
+    await log.end_jobs(ModelLoss((first_digest,), (entry.body.model_digest,)))
 
     (job,) = await archive.list_jobs()
     assert (describe_job(job)["status"], job.number, job.name) == (expected_status, 1, "a")
+    assert log.state.jobs[job_id].is_finished == (expected_status == "finished")
 
 
 async def test_backup_after_a_recovery_names_the_last_saved_round(log):
-    _, bodies = await finish_job(log)
+    _, entry = await finish_job(log)
     await log.force_recovery()
     manifest = BackupManifest(FORMAT_VERSION, federation_name="test", authority_public_key=b"")
-    assert manifest.replace_end(log.state).round_id == bodies[-1].round_id
+    assert manifest.replace_end(log.state).round_id == entry.body.round_id
 
 
 async def test_restore_names_an_earlier_job_whose_last_model_is_lost(log):
-    await finish_job(log)
-    (entry,) = await log.read_entries(log.state.index, 1)
+    _, entry = await finish_job(log)
     await log.start_job("b")
     store = mock.Mock(damaged_segments=(), damaged_blobs={entry.body.aggregate_digest: entry})
     with pytest.warns(UserWarning, match="the last model of the ended job 1 remains only at the hospitals"):

@@ -22,6 +22,7 @@ from padsum.protocol.log import (
     CostsMigrated,
     JobChanged,
     JobScheduled,
+    JobSummary,
     LogState,
     RoundAbandoned,
 )
@@ -110,11 +111,14 @@ async def _end_job(
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job", job_id=job_id))
     if job.status == "queued":
         await leadership.commit(lost_starts.build_lost_costs(job_id))
+    # A finished job that loses its last model has no longer finished.
+    is_undone = job.is_finished and not (model and model.is_finished)
+    summary = JobSummary(job.number, job.name, job.cohort_ids, False, job.model_bytes) if is_undone else None
     if model is None:
-        await leadership.commit(JobChanged("stopped", b"", False, job_id))
+        await leadership.commit(JobChanged("stopped", b"", False, job_id, summary))
     elif job.status != "stopped" or not is_stored or job_id == UNNAMED_JOB_ID:
         # This also names a job that an earlier release has stopped. No message to a hospital can have an empty job ID.
-        await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id), [model.serialize()])
+        await leadership.commit(JobChanged("stopped", model.digest, False, model.job_id, summary), [model.serialize()])
     if costs and not are_costs_final:
         # After the stop, which would close the job's costs. No hospital has compared this log yet, so they stay open
         # until the next job, and a forced recovery before that marks them as lost.

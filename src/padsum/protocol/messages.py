@@ -324,7 +324,7 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     `job_number` is the highest that it has seen, which a forced recovery may have taken from the log. A job that can
     select its patients has `dataset_costs` instead, for the names of the data sets with stable patient IDs.
     `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended,
-    and of each offered one that has an account at the hospital and no costs in the log. If the hospital knows such a job
+    and of each offered one that has an account at the hospital and no costs in the log. If the hospital knows that one
     only from offers, `offered_revisions` has its highest revision instead, or None after its stop.
     """
 
