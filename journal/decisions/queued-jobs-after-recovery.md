@@ -28,8 +28,25 @@ The mark is a `CostsMigrated` entry, which adds costs only for a job that has no
 so the fix needs no new cluster version. A change of `LogRecovered`'s transition would have changed the state of stored logs.
 A crash between the mark and the stop leaves a queued job with costs, which counts as having run.
 
+## Updates and stops
+
+A queued job can also [have been updated or stopped](../bugs/withdrawn-queued-job-runs-after-recovery.md) in the lost entries, without any round.
+
+| Option | Result |
+|---|---|
+| The sites only refuse the earlier revision | Safe at each site that has seen the change, but the job starts, holds a slot, and trains at the others if they are enough |
+| A site reports a conflict once the new leader has offered the job | The leader counts the site's first report, which precedes the offer, and so starts the job first |
+| Report it in `lost_budgets` | A job that was updated before the backup would count as having run. Any marker for a stop would overload the revision or the budget |
+| Sites return the later signed statement, and the leader applies it | Keeps the job, but needs stored statements at every site and a new message, and does nothing for a stop |
+| A site reports the highest offered revision, or the stop, and the leader compares | Chosen |
+
+`BudgetReport.offered_revisions` is advisory: a leader of 0.5.0 skips it, and the site still refuses. The job ends only after the wait above, so that
+its costs are "closed" if it has not run. That wait also meets any `min_participants` hospitals that have seen the change.
+
 ## Limits
 
+- A change that no answering hospital has received is in no remaining file, so nothing can detect it. A hospital that is absent from a job's submission
+  until after its stop in the queue is never offered that job.
 - One faulty hospital can end the jobs that were queued at a recovery. It cannot end any other.
 - The wait proves nothing if each participant that answers has lost its model versions and all copies of its ledger, or if the participants have been removed.
 - A site whose ledger copies all precede its joining counts nothing for lost rounds. That holds for any job that a recovery ends.
