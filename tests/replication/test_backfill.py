@@ -163,7 +163,7 @@ async def test_forced_recovery_ends_the_wait_for_an_aggregate(cluster):
 
     permit = build_permit([replica._machine.view.own for replica in cluster.replicas.values()])
     for replica in cluster.replicas.values():
-        await replica.handle_operator_request(ForceRecovery(permit, None))
+        await replica.handle_operator_request(ForceRecovery(permit))
 
     await cluster.save_rounds(1)
     assert cluster.replicas[empty_id].state.forced_recovery_term
