@@ -7,7 +7,7 @@ from padsum.replication.machine.context import Observation
 from padsum.replication.machine.effects import AcquireTerm, AdvanceHead, CollectEvidence, SendAppend
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import CANDIDATE_SPACING_S, ReplicaMachine
-from padsum.replication.messages import LocalState, Report
+from padsum.replication.messages import Lineage, LocalState, Report
 from tests.replication.exploration.process import clear_caches
 from tests.replication.exploration.search import Run
 from tests.replication.exploration.starts import start_healthy, start_with_slow_leader
@@ -119,3 +119,15 @@ def test_leader_whose_hung_disk_blocks_the_commits_resigns_without_waiting_for_i
     assert machine.view.own.is_leader
     machine.poll(observation, observation.failure_timeout_s)
     assert not machine.view.own.is_leader
+
+
+@pytest.mark.parametrize("lacks_blobs", [False, True])
+def test_only_missing_blobs_block_a_replica_outside_a_generation(lacks_blobs):
+    machine, local = (
+        ReplicaMachine(0, frozenset(range(3)), "0"),
+        LocalState(lineage=Lineage(is_blocked=not lacks_blobs)),
+    )
+
+    machine.poll(Observation(local, lacks_blobs=lacks_blobs), 0.0)
+
+    assert machine.view.own.lacks_blobs == lacks_blobs

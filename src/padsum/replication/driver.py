@@ -175,8 +175,6 @@ class Driver(ABC, Generic[EntryT, StateT]):
             and comparer.witnessed.position.index > lineage.last_model_entry.position.index
         ):
             lineage = replace(lineage, last_model_entry=comparer.witnessed)
-        if machine.view.own.generation is None:
-            lineage = replace(lineage, is_blocked=self._backfill.is_pending)
         count_sets = {self._get_replica_counts(snapshot.state) for snapshot in store.snapshots}
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
@@ -210,6 +208,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             target_count := self._get_target_count(),
             self._count_awaited_witnesses(),
             frozenset() if count_sets == {(target_count,)} else self._list_incomplete_ids(),
+            self._backfill.is_pending,
         )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)

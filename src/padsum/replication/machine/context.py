@@ -28,6 +28,8 @@ class Observation(Struct, frozen=True):
     awaited_witness_count: int = 0
     # The replicas that lack a blob which another one may have.
     incomplete_ids: frozenset[int] = frozenset()
+    # This replica must copy further blobs before it votes.
+    lacks_blobs: bool = False
 
 
 class View(Struct, frozen=True):

@@ -4,6 +4,7 @@ from functools import partial
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, Observation, View
@@ -181,6 +182,9 @@ class ReplicaMachine:
 
     def _build_view(self, observation: Observation) -> View:
         context, local, peers, catch_up = self.context, observation.local, observation.peers, self._catch_up
+        if self._generation is None and local.lineage.is_blocked != observation.lacks_blobs:
+            # The application's reason belongs to a generation, which this poll may just have left.
+            local = replace(local, lineage=replace(local.lineage, is_blocked=observation.lacks_blobs))
         leader = self.find_leader(peers)
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
         is_stored = not self._must_save_promise(local)
