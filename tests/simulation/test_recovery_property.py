@@ -172,6 +172,5 @@ def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_l
     SmallRecoverySimulation(7203013).run()
 
 
-@pytest.mark.xfail(reason="the rate stays at 0.69 of the earlier one", strict=True, raises=ViolationError)
 def test_unpaced_rounds_regain_their_rate_after_an_outage_with_many_dead_links():
     RecoverySimulation(7200094).run()
