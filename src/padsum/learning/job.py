@@ -27,6 +27,7 @@ MAX_TRAINING_S: Final = 86_400.0
 DEFAULT_EPSILON: Final = 8.0
 DEFAULT_STUDY_EPSILON: Final = 3.5  # Of a job that does not train. It costs a quarter as much as DEFAULT_EPSILON.
 DEFAULT_MIN_CASES: Final = 30
+CODE_FINGERPRINT_NAMES: Final = ("output_fingerprint", "loss_fingerprint")  # Fields of TensorLayout.
 _MAX_AGE_LIMIT_COUNT: Final = 9
 _MAX_HOSPITAL_ID: Final = 65_535
 _DATASET_NAME_PATTERN: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
@@ -74,6 +75,8 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     The first layout of a module with frozen tensors has their `frozen_fingerprint`, except in releases up to 0.3.0.
     That of a module with an encoder has the `encoder_fingerprint` of its initial outputs, which names its center.
+    From cluster version 2 on, the first layout of any module has the `output_fingerprint` of its code, and in a private
+    training job the `loss_fingerprint`.
     """
 
     name: str
@@ -82,6 +85,8 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_variance: bool = False
     frozen_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     encoder_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    output_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    loss_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def size(self) -> int:
@@ -165,6 +170,9 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # on for hospitals that the model has never seen (journal/decisions/evaluation-jobs.md).
     include_train: bool = False
     min_cases: int | None = None  # The patients of a label that a count job calls enough for one hospital.
+    # Whether the initial model is not differentially private. `job start` sets it, except for a personalized model,
+    # which leaves its site only if the user does. It is signed from cluster version 2 on.
+    shares_unprotected_model: bool | msgspec.UnsetType = msgspec.UNSET
     # The log holds these two. `remove_schedule` unsets them in every signed statement and model.
     interval_s: float | Literal["default"] | msgspec.UnsetType = msgspec.UNSET
     weight: float | msgspec.UnsetType = msgspec.UNSET
@@ -437,6 +445,8 @@ def find_whitened_tensor(tensors: tuple[TensorLayout, ...]) -> TensorLayout | No
     return first if first is not None and first.shape[1:] == tensors[0].shape else None
 
 
-def remove_fingerprint(tensors: tuple[TensorLayout, ...]) -> tuple[TensorLayout, ...]:
-    """Return `tensors` as releases up to 0.3.0 record them."""
-    return tuple(msgspec.structs.replace(layout, frozen_fingerprint=msgspec.UNSET) for layout in tensors)
+def remove_fingerprint(
+    tensors: tuple[TensorLayout, ...], field_names: tuple[str, ...] = ("frozen_fingerprint",)
+) -> tuple[TensorLayout, ...]:
+    """Return `tensors` without `field_names`, by default as releases up to 0.3.0 record them."""
+    return tuple(msgspec.structs.replace(layout, **dict.fromkeys(field_names, msgspec.UNSET)) for layout in tensors)

@@ -21,7 +21,7 @@ from padsum.learning.feature_statistic.estimate import (
 )
 from padsum.learning.feature_statistic.identity import ExportedStatistic
 from padsum.learning.feature_statistic.rounds import adopt_statistic
-from padsum.learning.job import JobSpec
+from padsum.learning.job import CODE_FINGERPRINT_NAMES, JobSpec, remove_fingerprint
 from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, JobProgress
@@ -52,6 +52,7 @@ FIXED_FIELDS: Final = (
     "hospital_ids",
     "dataset",
     "kind",
+    "shares_unprotected_model",
 )
 REPLAY_ONLY_MESSAGE: Final = (
     "an earlier release has started this job; export it, and continue with `padsum job start --initial-model`"
@@ -436,6 +437,9 @@ def create_model(
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
         is_warm_start |= job.has_builtin_head
+    if cluster_version < 2:
+        tensors = remove_fingerprint(job.tensors, CODE_FINGERPRINT_NAMES)
+        job = replace(job, tensors=tensors, shares_unprotected_model=msgspec.UNSET)
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
     if cluster_version >= 2:

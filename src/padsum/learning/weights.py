@@ -20,16 +20,31 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.trainer import FloatArray
 
 FORMAT_VERSION: Final = "2"  # Version 1 has no calibration.
+_FLAG_NAMES: Final = ("has_private_job", "is_personalized")
 
 
 @dataclass(frozen=True)
 class Weights:
-    """The parameters after `round_count` saved rounds of `job`."""
+    """The parameters after `round_count` saved rounds of `job`.
+
+    `job.privacy.enabled` says whether a guarantee covers the parameters. With `has_private_job`, the job itself had
+    privacy, but has not produced all of them. `is_personalized` marks a model fitted to one site's exact records.
+    """
 
     job: JobSpec
     parameters: FloatArray
     round_count: int = 0
     calibration: Calibration = ()
+    has_private_job: bool = False
+    is_personalized: bool = False
+
+    @property
+    def job_settings(self) -> JobSpec:
+        """`job` as it has run, so that its continuation has privacy too."""
+        return _set_privacy(self.job, True) if self.has_private_job else self.job
+
+    def remove_privacy_claim(self) -> "Weights":
+        return replace(self, job=_set_privacy(self.job, False), has_private_job=self.job_settings.privacy.enabled)
 
     @property
     def calibration_by_label(self) -> tuple[tuple[str, LabelCalibration], ...]:
@@ -45,6 +60,10 @@ class Weights:
         return replace(self, calibration=calibration)
 
 
+def _set_privacy(job: JobSpec, is_enabled: bool) -> JobSpec:
+    return msgspec.structs.replace(job, privacy=msgspec.structs.replace(job.privacy, enabled=is_enabled))
+
+
 def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     """Return the latest parameters, or with `best` those of the best evaluation, with their calibration if any."""
     if model.job.kind == "count":
@@ -52,7 +71,8 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
             f"job {model.job.name!r} is from `padsum job count`, and has no model; `padsum report` shows its result"
         )
     if model.job.kind == "evaluation":
-        return Weights(model.job, model.parameters, 0, model.job.given_calibration if model.job.calibration else ())
+        given_calibration = model.job.given_calibration if model.job.calibration else ()
+        return Weights(model.job, model.parameters, 0, given_calibration).remove_privacy_claim()
     progress, final = model.progress, model.progress.final_evaluation
     parameters, round_count = model.parameters, model.round_count
     is_calibrated = final is not None and final.training_count == progress.training_count
@@ -72,7 +92,8 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
         from padsum.learning.final.fitting import fit_calibration  # SciPy would slow every command's start.
 
         calibration = fit_calibration(final)
-    return Weights(progress.effective_job, rectify_variances(model.job, parameters), round_count, calibration)
+    weights = Weights(progress.effective_job, rectify_variances(model.job, parameters), round_count, calibration)
+    return weights.remove_privacy_claim() if model.job.shares_unprotected_model else weights
 
 
 def get_tested_weights(model: GlobalModel) -> Weights:
@@ -90,7 +111,7 @@ def serialize_weights(weights: Weights) -> bytes:
         "job": json.dumps(msgspec.to_builtins(weights.job)),
         "round_count": str(weights.round_count),
         "calibration": msgspec.json.encode(weights.calibration).decode(),
-    }
+    } | {name: "true" for name in _FLAG_NAMES if getattr(weights, name)}
     tensors = {"parameters": weights.parameters, **get_named_tensors(weights.job, weights.parameters)}
     return safetensors.numpy.save(tensors, metadata)
 
@@ -110,7 +131,8 @@ def load_weights(path: Path) -> Weights:
             calibration = tuple(msgspec.json.decode(metadata.get("calibration", "[]"), type=Calibration))
             if len(calibration) not in (0, len(job.labels)):
                 raise ValueError(f"it calibrates {len(calibration)} labels, but has {len(job.labels)}")
-            weights = Weights(job, file.get_tensor("parameters"), int(metadata["round_count"]), calibration)
+            flags = {name: metadata.get(name) == "true" for name in _FLAG_NAMES}
+            weights = Weights(job, file.get_tensor("parameters"), int(metadata["round_count"]), calibration, **flags)
     except (
         OSError,
         KeyError,

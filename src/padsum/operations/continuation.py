@@ -61,7 +61,7 @@ async def change_job(
 
 def read_job_settings(weights_path: Path, named_trainer: str | None) -> JobSpec:
     """Return the job of a model file. That of a plug-in needs `named_trainer`, which must come from the user."""
-    if (job := load_weights(weights_path).job).has_plugin:
+    if (job := load_weights(weights_path).job_settings).has_plugin:
         check_trainer_path(job, named_trainer)
     return job
 

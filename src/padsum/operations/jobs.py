@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation
@@ -16,6 +17,7 @@ from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.job import (
+    CODE_FINGERPRINT_NAMES,
     JobSpec,
     TensorRoles,
     describe_unused_settings,
@@ -70,6 +72,8 @@ async def start_job(
         report_warning(warning)
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
+    weights, source = await asyncio.to_thread(_load_initial_model, initial_model)
+    job = _record_initial_privacy(job, weights, source, roster.cluster_version, report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, initial_model)
     schedule = JobSchedule(**get_schedule_keys(job))
     while True:
@@ -206,11 +210,39 @@ def _select_job_table(table: Table, ignored_keys: set[str]) -> Table:
     return job_table
 
 
+def _load_initial_model(initial_model: Path | Weights | None) -> tuple[Weights | None, str]:
+    """Return the model, and its name in messages."""
+    if isinstance(initial_model, Path):
+        return load_weights(initial_model), str(initial_model)
+    return initial_model, "the given model"
+
+
+def _record_initial_privacy(
+    job: JobSpec, weights: Weights | None, source: str, cluster_version: int, report_warning: WarningCallback
+) -> JobSpec:
+    """Return `job` with `shares_unprotected_model` if it would otherwise claim privacy for a model that lacks it."""
+    if weights is None or weights.job.privacy.enabled:
+        return replace(job, shares_unprotected_model=UNSET)
+    if weights.is_personalized and not job.shares_unprotected_model:
+        raise ConfigError(
+            f"{source} is from `padsum site personalize`, and can reveal that site's patients to the coordinators and "
+            "the cohort, which would get it; if the site permits that, set the job key shares_unprotected_model=true"
+        )
+    if not (job.kind == "training" and job.privacy.enabled):
+        return replace(job, shares_unprotected_model=UNSET)
+    if job.shares_unprotected_model and cluster_version < 2:
+        raise ConfigError("job.shares_unprotected_model=true needs cluster version 2; see `padsum cluster-version`")
+    report_warning(f"No privacy guarantee is known for {source}, so none covers the whole model of this job.")
+    return replace(job, shares_unprotected_model=True)
+
+
 def _load_initial_parameters(job: JobSpec, initial_model: Path | Weights | None) -> tuple[JobSpec, FloatArray | None]:
     """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
-    weights = load_weights(initial_model) if isinstance(initial_model, Path) else initial_model
-    source, parameters = initial_model if isinstance(initial_model, Path) else "the given model", None
+    (weights, source), parameters = _load_initial_model(initial_model), None
     job = replace(job, tensors=() if weights is None or job.has_flower_client else weights.job.tensors)
+    if job.kind == "training":
+        # Training may continue with changed code. An evaluation is about the code that the model was trained with.
+        job = replace(job, tensors=remove_fingerprint(job.tensors, CODE_FINGERPRINT_NAMES))
     if weights is not None and job.has_flower_client and job.tensor_roles == TensorRoles():
         job = replace(job, tensor_roles=weights.job.tensor_roles)
     if job.has_plugin:
@@ -224,7 +256,8 @@ def _load_initial_parameters(job: JobSpec, initial_model: Path | Weights | None)
     has_other_size = parameters is not None and parameters.shape != weights.parameters.shape
     # Releases up to 0.3.0 guessed is_variance.
     stored_tensors, tensors = (
-        tuple(replace(layout, is_variance=False) for layout in item.tensors) for item in (weights.job, job)
+        tuple(replace(item, is_variance=False) for item in remove_fingerprint(layouts, CODE_FINGERPRINT_NAMES))
+        for layouts in (weights.job.tensors, job.tensors)
     )
     if has_other_size or stored_tensors not in ((), tensors, remove_fingerprint(tensors)):
         raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {source}")

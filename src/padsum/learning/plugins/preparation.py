@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from padsum.learning.job import IMAGE_BACKBONE_PREFIX, MAX_TRAINING_S, JobSpec
+from padsum.learning.job import IMAGE_BACKBONE_PREFIX, MAX_TRAINING_S, JobSpec, remove_fingerprint
 from padsum.learning.trainer import FloatArray, Plugin, describe_plugin
 
 
@@ -25,4 +25,8 @@ def prepare_job(job: JobSpec, plugin: Plugin) -> tuple[JobSpec, FloatArray]:
     if description.image_size is not None:
         backbone = f"{IMAGE_BACKBONE_PREFIX}{description.image_size}"
         job = replace(job, backbone=backbone, feature_count=description.feature_count)
-    return replace(job, tensors=description.tensors), plugin.get_initial_parameters()
+    tensors = description.tensors
+    if not (job.kind == "training" and job.privacy.enabled):
+        # Without privacy, each site may weight the loss by its own labels.
+        tensors = remove_fingerprint(tensors, ("loss_fingerprint",))
+    return replace(job, tensors=tensors), plugin.get_initial_parameters()

@@ -1,8 +1,8 @@
-"""Compares a module's frozen tensors and its encoder between machines, where results can differ in their last bits."""
+"""Compares a module's frozen tensors, outputs and loss between machines, whose rounding can differ."""
 
 import math
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Final
 
 import numpy as np
@@ -13,13 +13,17 @@ from torch.nn import functional
 from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from padsum.learning.pytorch.network import Network
+from padsum.learning.job import TensorLayout
+from padsum.learning.pytorch.network import CENTER_NAME, Network
 from padsum.learning.trainer import TrainerError
 
 _PROJECTION_COUNT: Final = 4
 # About the smallest relative change of one tensor that is detected. Rounding changes a float32 value by 1e-7.
 _TOLERANCE: Final = 1e-4
 _ENCODER_TOLERANCE: Final = 0.01  # A tenth of the rounding in `get_statistic_key`.
+_OUTPUT_TOLERANCE: Final = 1e-3  # Rounding errors grow with the number of layers.
+_LOSS_ROW_COUNT: Final = 32
+_MAX_LOSS_LOGIT: Final = 4.0
 # The resolution and the range of values of each image for an encoder. Uniform noise would not tell encoders apart that
 # differ in how they rescale an image, although their centers differ.
 _IMAGE_STYLES: Final = ((2, 0.6, 0.9), (4, 0.0, 0.4), (8, 0.4, 1.0), (32, 0.1, 0.6), (128, 0.2, 1.0))
@@ -82,7 +86,7 @@ def compute_fingerprint(network: Network, tensors: Mapping[str, Tensor], probe: 
 
 
 def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
-    if len(fingerprint) != len(expected) or not np.allclose(fingerprint, expected, rtol=0, atol=_TOLERANCE):
+    if not _is_close(fingerprint, expected, _TOLERANCE):
         raise TrainerError(
             "the model's frozen tensors differ from those with which the job was started; load the same checkpoint "
             "everywhere, and create random layers inside the factory, where padsum has seeded PyTorch"
@@ -91,19 +95,85 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
 
 def compute_encoder_fingerprint(network: Network, probe: Tensor) -> tuple[float, ...]:
     """Return projections of the unit features of images made from `probe`, under the network's current tensors."""
-    images = [
-        low + (high - low) * functional.interpolate(noise[None, :, :size, :size], noise.shape[1:], mode="bilinear")
-        for noise, (size, low, high) in zip(probe, _IMAGE_STYLES, strict=True)
-    ]
     with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
         torch.manual_seed(0)  # A layer may be random in evaluation mode too.
-        rows = [network.compute_unit_features(network.run_stem(image)) for image in images]
-    return tuple(np.round(_project_tensor("features", torch.cat(rows)), 7).tolist())
+        rows = [network.compute_unit_features(network.run_stem(image)) for image in _create_images(probe)]
+    return _project_rows("features", rows)
 
 
 def check_encoder_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
-    if len(fingerprint) != len(expected) or not np.allclose(fingerprint, expected, rtol=0, atol=_ENCODER_TOLERANCE):
+    if not _is_close(fingerprint, expected, _ENCODER_TOLERANCE):
         raise TrainerError(f"the encoder's outputs have the fingerprint {fingerprint}, but the job names {expected}")
+
+
+def compute_output_fingerprint(network: Network, layouts: Iterable[TensorLayout], probe: Tensor) -> tuple[float, ...]:
+    """Return projections of the logits for `probe`, with fixed pseudorandom values in the tensors of `layouts`.
+
+    The initial values would not do: a layer that starts at zero hides all code before it.
+    """
+    names, state = {layout.name for layout in layouts}, network.state_dict()
+    saved_tensors = {name: tensor.clone() for name, tensor in state.items() if name in names}
+    drawn_tensors = {}
+    for name, tensor in saved_tensors.items():
+        # Rows of about unit norm keep each layer's outputs at the scale of its inputs.
+        input_count = tensor.numel() if name == CENTER_NAME else math.prod(tensor.shape[1:])
+        drawn_tensors[name] = _draw_uniform(name, tensor.shape) * math.sqrt(3 / max(input_count, 1))
+    inputs = _create_images(probe) if probe.ndim > 2 else list(torch.split(2 * probe - 1, 1))
+    network.load_state_dict(drawn_tensors, strict=False)
+    try:
+        with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
+            torch.manual_seed(0)
+            return _project_rows("logits", [network(network.run_stem(row)) for row in inputs])
+    finally:
+        network.load_state_dict(saved_tensors, strict=False)
+
+
+def check_output_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
+    if not _is_close(fingerprint, expected, _OUTPUT_TOLERANCE):
+        raise TrainerError(
+            "the module computes other outputs from the same tensors than the one with which the job was started; "
+            "install the same version of its code everywhere, and use the same trainer_options"
+        )
+
+
+def compute_loss_fingerprint(loss: Callable[[Tensor, Tensor], Tensor], label_count: int) -> tuple[float, ...]:
+    """Return projections of the loss's gradients by fixed logits. That covers its tensors and its Python numbers."""
+    shape = _LOSS_ROW_COUNT, 1, label_count
+    all_logits, all_targets = _MAX_LOSS_LOGIT * _draw_uniform("logits", shape), _draw_uniform("targets", shape) > 0
+    compute_gradient = torch.func.grad(lambda logits, targets: loss(logits, targets.float()).sum())
+    with torch.random.fork_rng():
+        torch.manual_seed(0)
+        return _project_rows("loss", list(map(compute_gradient, all_logits, all_targets)))
+
+
+def check_loss_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
+    if not _is_close(fingerprint, expected, _TOLERANCE):
+        raise TrainerError(
+            "the model's loss differs from that with which this private job was started; it must be the same "
+            "everywhere, so give a value such as pos_weight in trainer_options, not from the site's records"
+        )
+
+
+def _is_close(fingerprint: tuple[float, ...], expected: tuple[float, ...], tolerance: float) -> bool:
+    return len(fingerprint) == len(expected) and np.allclose(fingerprint, expected, rtol=0, atol=tolerance)
+
+
+def _create_images(probe: Tensor) -> list[Tensor]:
+    """Return a batch of one image for each row of `probe`."""
+    return [
+        low + (high - low) * functional.interpolate(noise[None, :, :size, :size], noise.shape[1:], mode="bilinear")
+        for noise, (size, low, high) in zip(probe, _IMAGE_STYLES, strict=True)
+    ]
+
+
+def _draw_uniform(name: str, shape: tuple[int, ...]) -> Tensor:
+    """Return values in [-1, 1) that depend only on the arguments, also in other versions of NumPy and PyTorch."""
+    words = np.random.PCG64(zlib.crc32(name.encode())).random_raw(math.prod(shape))
+    return torch.tensor((words >> np.uint64(40)) / 2**23 - 1, dtype=torch.float32).view(shape)
+
+
+def _project_rows(name: str, rows: list[Tensor]) -> tuple[float, ...]:
+    return tuple(np.round(_project_tensor(name, torch.cat(rows)), 7).tolist())
 
 
 def _index_tensors(values: object) -> dict[int, Tensor]:

@@ -25,14 +25,18 @@ from padsum.datasets.devices import CPU, open_device
 from padsum.errors import ConfigError
 from padsum.learning.feature_statistic.estimate import STATISTIC_NAME, read_statistic
 from padsum.learning.feature_statistic.values import COUNT_WEIGHT, FEATURE_WEIGHT
-from padsum.learning.job import find_whitened_tensor
+from padsum.learning.job import TensorLayout, find_whitened_tensor
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers, explain_failure
 from padsum.learning.pytorch.fingerprint import (
     check_encoder_fingerprint,
     check_fingerprint,
+    check_loss_fingerprint,
+    check_output_fingerprint,
     compute_encoder_fingerprint,
     compute_fingerprint,
+    compute_loss_fingerprint,
+    compute_output_fingerprint,
     list_tensors,
 )
 from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClipper, Tensors
@@ -114,7 +118,9 @@ class ModuleTrainer:
             if layouts[0].frozen_fingerprint is UNSET and not is_running:
                 layouts = (replace(layouts[0], frozen_fingerprint=fingerprint or UNSET), *layouts[1:])
             scales = {layout.name: layout.scale for layout in layouts[1:]}
-            self._clipper = GradientClipper(network, _sum_over_labels(model.loss), scales, stem_probe)
+            loss = _sum_over_labels(model.loss)
+            self._clipper = GradientClipper(network, loss, scales, stem_probe)
+            layouts = (self._compare_code(layouts, loss, is_running), *layouts[1:])
         except (IndexError, RuntimeError, TypeError, ValueError) as error:
             raise TrainerError(
                 f"the model fails under torch.func on random rows of shape={row_shape}: "
@@ -246,6 +252,20 @@ class ModuleTrainer:
             file: Any = io.BytesIO()
             torch.onnx.export(module, probe, file, dynamo=False, opset_version=_ONNX_OPSET_VERSION)
             return bytes(file.getvalue())
+
+    def _compare_code(self, layouts: tuple[TensorLayout, ...], loss: Any, is_running: bool) -> TensorLayout:
+        """Check the fingerprints of the code in `layouts[0]`, and return that layout, for a new job with both."""
+        first = layouts[0]
+        output_fingerprint = compute_output_fingerprint(self._network, layouts, self._probe)
+        loss_fingerprint = compute_loss_fingerprint(loss, self._label_count)
+        if first.output_fingerprint is not UNSET:
+            check_output_fingerprint(output_fingerprint, first.output_fingerprint)
+        if not is_running:
+            output_fingerprint = first.output_fingerprint or output_fingerprint
+            return replace(first, output_fingerprint=output_fingerprint, loss_fingerprint=loss_fingerprint)
+        if first.loss_fingerprint is not UNSET:
+            check_loss_fingerprint(loss_fingerprint, first.loss_fingerprint)
+        return first
 
     def _restore_tensors(self, parameters: FloatArray) -> Tensors:
         if len(parameters) != self._parameter_count:

@@ -320,10 +320,19 @@ def _describe_privacy(progress: JobProgress) -> str:
     text = "Images stayed at the hospitals. Every upload was masked with one-time pads, and only sums were revealed. "
     if not privacy.enabled:
         return text + "Differential privacy was off: the sums, the model and this report can reveal single patients."
+    results, initial_statement = "the model and the federation's figures here", ""
+    if progress.job.kind == "count":
+        results = "the federation's figures here"
+    elif progress.job.kind == "evaluation" or progress.is_warm_start or progress.job.shares_unprotected_model:
+        results = "the federation's figures here and any change to the given model"
+        initial_statement = "This does not cover the model with which the job started. "
+        if progress.job.shares_unprotected_model:
+            initial_statement += "That has no known guarantee, so the job's models can reveal its training data. "
     return text + (
-        "All sums together, and so the model and the federation's figures here, are differentially private for "
+        f"All sums together, and so {results}, are differentially private for "
         f"adding or removing one patient at one hospital, with epsilon {privacy.epsilon:g} and delta {privacy.delta:g} "
         f"(spent: epsilon {compute_spent_epsilon(progress):.2f}), provided that no more hospitals collude than the "
         "federation's threshold. Other jobs on the same patients add to this. "
+        + initial_statement
         + (_FORMAT1_STATEMENT if progress.has_record_level_rounds else _HOSPITAL_STATEMENTS[privacy.hospital_level])
     )
