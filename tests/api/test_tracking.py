@@ -136,3 +136,13 @@ def test_missing_extra_is_named(monkeypatch, tmp_path, module_name, extra, write
     monkeypatch.setitem(sys.modules, module_name, None)
     with pytest.raises(ConfigError, match=rf"pip install \".\[{extra}\]\""):
         write_run(create_history(), str(tmp_path))
+
+
+def test_tensorboard_run_has_its_settings_and_fixes_no_columns_for_other_runs(tmp_path):
+    pytest.importorskip("tensorboardX")
+    api.write_tensorboard_run(
+        replace(create_history(0.7), job=JobSpec(labels=("a", "b", "c"), learning_rate=5.0)), tmp_path
+    )
+    content = b"".join(path.read_bytes() for path in tmp_path.glob("*/events*"))
+    assert b"_hparams_/session_start_info" in content and b"learning_rate" in content
+    assert b"_hparams_/experiment" not in content

@@ -140,6 +140,15 @@ async def test_job_list_has_the_operators_status(config, expected_status):
     assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended", expected_status]
 
 
+async def test_job_that_has_finished_without_the_site_is_not_listed_as_stopped(config):
+    async with run_site(config, create_job(1)):
+        pass
+    status = read_stored_status(config)
+    status = replace(status, jobs=tuple(replace(job, state="finished") for job in status.jobs))
+    with mock.patch("padsum.operations.site_results.read_daemon_status", return_value=(status, None)):
+        assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended"]
+
+
 async def test_verified_job_is_kept_after_its_signer_is_revoked_and_no_other(config):
     certificate = x509.load_der_x509_certificate(SIGNER.sign("job", b"").certificate)
     roster = replace(ROSTER, revoked_keys=(compute_key_digest(certificate),))

@@ -77,7 +77,7 @@ def simulate_job(
     """Run `job` on uneven parts of the data set `data`, with real clipping, noise and quantization.
 
     `site_sizes` are the parts' relative sizes. `data` may also list one data set per hospital. Without either,
-    `hospital_count` defaults to 40.
+    `hospital_count` defaults to the size of `job.hospital_ids`, or 40. Only the cohort trains.
     This uses no key and charges no budget, so the result is not private. It runs the code that `job.trainer` names,
     in a process per hospital, or in this process if `__main__` defines it.
     `seed` decides the parts and the dropouts, never the noise. Raise TrainerError if the plug-in fails at most
@@ -87,7 +87,9 @@ def simulate_job(
 
     if job.kind != "training":
         raise ConfigError(f"only a training job can be simulated, not job.kind={job.kind!r}")
-    dataset, sites = _load_sites(data, hospital_count, site_sizes, seed)
+    default_count = len(job.hospital_ids or ()) or DEFAULT_HOSPITAL_COUNT
+    dataset, sites = _load_sites(data, hospital_count, site_sizes, default_count, seed)
+    sites = _select_cohort(sites, job.hospital_ids)
     hospital_count = len(sites)
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):
         raise ConfigError(f"hospital_count={hospital_count} is below min_participants={min_participants}")
@@ -194,7 +196,11 @@ def _map_large_arrays(dataset: Dataset, directory: str) -> Dataset:
 
 
 def _load_sites(
-    data: PathLike | Sequence[PathLike], hospital_count: int | None, site_sizes: Sequence[float] | None, seed: int
+    data: PathLike | Sequence[PathLike],
+    hospital_count: int | None,
+    site_sizes: Sequence[float] | None,
+    default_count: int,
+    seed: int,
 ) -> tuple[Dataset, list[Dataset]]:
     """Return a data set with the whole test split, and each hospital's data set."""
     is_single = isinstance(data, str | os.PathLike)
@@ -205,11 +211,19 @@ def _load_sites(
     if None not in (hospital_count, given_count) and hospital_count != given_count:
         raise ConfigError(f"hospital_count={hospital_count} differs from the {given_count} sites that are given")
     if is_single:
-        count = next(item for item in (given_count, hospital_count, DEFAULT_HOSPITAL_COUNT) if item is not None)
+        count = next(item for item in (given_count, hospital_count, default_count) if item is not None)
         return datasets[0], partition_dataset(datasets[0], count, seed, site_sizes=site_sizes)
     if len({(item.backbone, item.label_names, item.image_size) for item in datasets}) > 1:
         raise ConfigError("the data sets differ in backbone, labels or image size")
     return replace(datasets[0], test=_join_sites([item.test for item in datasets])), datasets
+
+
+def _select_cohort(sites: list[Dataset], hospital_ids: tuple[int, ...] | None) -> list[Dataset]:
+    if hospital_ids is None or len(hospital_ids) == len(sites):
+        return sites
+    if max(hospital_ids) >= len(sites):
+        raise ConfigError(f"job.hospital_ids has {max(hospital_ids)}, but only {len(sites)} hospitals are simulated")
+    return [sites[hospital_id] for hospital_id in hospital_ids]
 
 
 def _join_sites(parts: list[Examples]) -> Examples:

@@ -89,12 +89,16 @@ def keep_site_paths(value: Any, key_path: str = "") -> Any:
 def build_table(struct: object, base_directory: Path | None = None) -> Table:
     """Return `struct` as a TOML table. Paths inside `base_directory` become relative, so a bundle can move."""
 
-    def encode_custom_type(value: Any) -> str:
+    def encode_custom_type(value: Any) -> Any:
         if isinstance(value, Path) and base_directory is not None and value.is_relative_to(base_directory):
             return str(value.relative_to(base_directory))
         if isinstance(value, Path):
             return str(value)
-        raise NotImplementedError(type(value))
+        if isinstance(value, range):
+            return list(value)
+        if hasattr(value, "tolist"):  # A NumPy number or array.
+            return value.tolist()
+        raise ConfigError(f"the value {value!r} is a {type(value).__name__}; expected a number, text, list or table")
 
     table: Table = _convert_for_toml(msgspec.to_builtins(struct, enc_hook=encode_custom_type, str_keys=True))
     return table

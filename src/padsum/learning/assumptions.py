@@ -3,7 +3,7 @@
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -22,7 +22,11 @@ def resolve_prevalences(prevalence: Prevalence, labels: Sequence[str]) -> dict[s
         return {}
     if isinstance(prevalence, str | os.PathLike):
         return _parse_statement(os.fspath(prevalence), labels)
-    if isinstance(prevalence, Sequence):
+    if isinstance(prevalence, Sequence | np.ndarray):
+        if sum(map(_is_number, prevalence)) > 1:
+            raise ConfigError(
+                "prevalence has several numbers, each for all labels; give LABEL=NUMBER or a dict by label"
+            )
         return {label: value for item in prevalence for label, value in resolve_prevalences(item, labels).items()}
     values = dict(prevalence) if isinstance(prevalence, Mapping) else dict.fromkeys(labels, prevalence)
     for label, value in values.items():
@@ -31,6 +35,14 @@ def resolve_prevalences(prevalence: Prevalence, labels: Sequence[str]) -> dict[s
         if not 0 < value < 1:
             raise ConfigError(f"prevalence={value:g} for label={label!r} is not between 0 and 1; write 5% as 0.05")
     return {label: float(value) for label, value in values.items()}
+
+
+def _is_number(item: Any) -> bool:
+    try:
+        float(item)
+    except (TypeError, ValueError):
+        return False
+    return True
 
 
 def _parse_statement(text: str, labels: Sequence[str]) -> dict[str, float]:

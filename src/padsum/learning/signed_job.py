@@ -5,13 +5,16 @@ from typing import Annotated, Final, Literal
 import msgspec
 
 from padsum.compatibility import Extensible
+from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, remove_schedule
 from padsum.legacy.statements import upgrade_statement
 from padsum.protocol.costs import JobId
+from padsum.protocol.messages import MAX_DESCRIPTION_BYTES
 from padsum.protocol.operators import OperatorSignature, OperatorSigner
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 DEFAULT_MODEL_FORMAT: Final = 6  # That of release 0.5.0, whose statements name none.
+MAX_STATEMENT_BYTES: Final = MAX_DESCRIPTION_BYTES - 8192  # A JobDescription also has a certificate and a signature.
 
 
 class JobStatement(Extensible, frozen=True):
@@ -64,5 +67,26 @@ class JobDescription(Extensible, frozen=True):
 
 
 def sign_statement(statement: JobStatement, signer: OperatorSigner | None) -> SignedJob:
+    sizes = _measure_settings(statement.job)
     content = msgspec.msgpack.encode(msgspec.structs.replace(statement, job=remove_schedule(statement.job)))
-    return SignedJob(content, None if signer is None else signer.sign("job", content))
+    if signer is None:
+        return SignedJob(content, None)
+    if len(content) > MAX_STATEMENT_BYTES:
+        raise ConfigError(
+            f"the job's settings have {len(content)} bytes, but hospitals accept {MAX_STATEMENT_BYTES}; "
+            f"shorten job.{max(sizes, key=sizes.__getitem__)}"
+        )
+    return SignedJob(content, signer.sign("job", content))
+
+
+def _measure_settings(job: JobSpec) -> dict[str, int]:
+    """Return the encoded size of each key. Raise ConfigError for a value that has no encoding."""
+    sizes = {}
+    for name, value in msgspec.structs.asdict(job).items():
+        try:
+            sizes[name] = 0 if value is msgspec.UNSET else len(msgspec.msgpack.encode(value))
+        except UnicodeEncodeError:
+            raise ConfigError(f"job.{name} has a text that is not UTF-8") from None
+        except OverflowError:
+            raise ConfigError(f"job.{name} has an integer of more than 64 bits; pass it as a text") from None
+    return sizes

@@ -128,6 +128,9 @@ class SiteResults:
         raise ConfigError(_NO_ROUNDS_MESSAGE)
 
     def _get_job_status(self, job_id: str) -> ListedStatus:
-        if (job := next((job for job in self._status.jobs if job.job_id == job_id), None)) is None:
+        job = next((job for job in self._status.jobs if job.job_id == job_id), None)
+        if job is None or job.state == "finished":
             return "ended"
-        return "running" if job.state == "running" else "paused" if job.is_paused else "stopped"
+        if job.state == "paused or stopped":
+            return "paused" if job.is_paused else "stopped"
+        return job.state

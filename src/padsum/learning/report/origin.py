@@ -8,6 +8,7 @@ from padsum.formatting import format_wall_time
 
 _STATUS_TEXTS: Final = {
     "finished": "finished",
+    "queued": "is queued,",
     "running": "is still running,",
     "paused": "is paused",
     "stopped": "was stopped",

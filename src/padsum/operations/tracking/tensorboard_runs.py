@@ -26,8 +26,9 @@ def write_run(run: TrackedRun, log_directory: Path) -> Path:
         with tempfile.TemporaryDirectory() as directory:
             # With `purge_step`, a running TensorBoard drops what it has read from the earlier file.
             with SummaryWriter(directory, purge_step=0, filename_suffix=_FILE_SUFFIX) as writer:
-                compared_names = [item.name for item in run.scalars if item.name.startswith(("best/", "test/auc/"))]
-                for summary in hparams(run.settings, dict.fromkeys(compared_names, 0.0)):
+                # TensorBoard would take all runs' columns from one experiment summary. Without any, it infers them.
+                _, *session_summaries = hparams(run.settings, {})
+                for summary in session_summaries:
                     writer.file_writer.add_summary(summary)
                 for item in sorted(run.scalars, key=lambda item: item.step):
                     writer.add_scalar(item.name, item.value, item.step)
