@@ -182,3 +182,13 @@ async def test_restore_names_an_earlier_job_whose_last_model_is_lost(log):
     store = mock.Mock(damaged_segments=(), damaged_blobs={entry.body.aggregate_digest: entry})
     with pytest.warns(UserWarning, match="the last model of the ended job 1 remains only at the hospitals"):
         await _report_damage(log, store, "1 file is missing", allows_incomplete_model=False)
+
+
+@pytest.mark.usefixtures("job_boundaries")
+@pytest.mark.parametrize("target", ["apply_aggregate", "serialize"])
+async def test_recovered_job_whose_model_fails_is_stopped_without_it(log, target):
+    job_id, (_, digest) = await run_job(log, 1, 2)
+    await log.force_recovery()
+    with mock.patch(f"padsum.learning.model.GlobalModel.{target}", side_effect=MemoryError):
+        await log.end_jobs(ModelLoss())
+    assert get_result(log, job_id) == ("stopped", digest)

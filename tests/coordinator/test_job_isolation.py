@@ -142,3 +142,21 @@ async def test_tiny_interval_in_the_log_stops_no_leader(interval_s):
         (leader := control.term.leader).poll(now := get_monotonic_time())
         assert not leader.jobs[model.job_id].model_problem
         assert leader.get_standing(model.job_id, now + 86_400).interval_count < 2**63
+
+
+@pytest.mark.usefixtures("job_boundaries")
+async def test_lack_of_memory_for_an_inherited_model_affects_only_its_job():
+    async def read_blob(digest):
+        if digest == large.digest:
+            raise MemoryError
+        return memory_log.blobs[digest]
+
+    async with run_term(memory_log := MemoryLog()) as control:
+        large, small = await start_job(control), await start_job(control)
+    memory_log.read_blob = read_blob
+    async with run_term(memory_log) as control, asyncio.timeout(30):
+        with pytest.raises(PadsumError, match="MemoryError"):
+            await control.term.wait_for_model(large.job_id)
+        assert (await control.term.wait_for_model(small.job_id)).digest == small.digest
+        await set_status(control, large, "stopped")
+        await wait_for_statuses(control, "stopped", "running")

@@ -103,7 +103,5 @@ def test_exception_at_the_hospitals_affects_only_its_job(monkeypatch, target, ge
 )
 def test_violated_invariant_stops_the_leader(monkeypatch, target, error_type):
     """A leader that has not adopted a committed entry would serve a model that the log does not have."""
-    with pytest.raises(Exception) as failure:
+    with pytest.raises(Exception, match=r"coordinator-\d: the daemon has exited: InvariantError"):
         run_failure(monkeypatch, target, get_own_job_id, is_paused, error_type)
-    assert "InvariantError" in str(failure.getrepr())
-    assert "exited" in str(failure.value)

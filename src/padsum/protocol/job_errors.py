@@ -44,7 +44,7 @@ def report_job_error(error: Exception, job_id: str) -> PadsumError:
         return error
     logger.error("a job's work has failed", exc_info=error, extra={"job_id": job_id})
     name = "MemoryError" if isinstance(error, MemoryError) else type(error).__name__
-    return JobError(f"the job's work raised {name}, as that node's log shows")
+    return JobError(f"the job's work raised {name} (the node's log has the traceback)")
 
 
 @contextlib.contextmanager
