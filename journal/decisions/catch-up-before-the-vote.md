@@ -32,5 +32,7 @@ A mismatch does not show which of two headers is wrong, so the correction starts
 
 - A join takes as long as the copy of all unpruned blobs and a replay of the log. Before the early vote, that was 55 s at 100,000 rounds and over 240 s at 300,000; with it, 31 s at 1,000,000.
   Those are the earlier figures of [the same copy](long-log.md). The target of 30 s is withdrawn. Three coordinators tolerate no further failure meanwhile.
+- At 30,000 rounds (`python -m benchmarks.long_log --rounds 30000 --jobs 20`), a join took 18.9 s instead of 3.7 s, and 12.7 s of CPU time instead of 2.3 s. That is one run each, side by side, on 20 cores at a load of 65.
+- A restore replays each segment twice, to derive the next header.
 - With one coordinator absent and a blob damaged or unreadable at the source, a lagging or new replica waits. With three coordinators, the rounds then wait too.
 - Damage that no read has found yet does not hold up a resizing.
