@@ -20,6 +20,7 @@ the doubt, and is refused until the doubt is resolved.
 - It **has not run** once `max(n - m + 1, min(m, n))` of its `n` members are connected without such evidence, where `m` is `min_participants`.
   The first term meets every possible round. The first draft had only that one: with 12 members it is 2, and the 10 silent ones could have
   admitted the job without a round, and would then refuse it for good. The second term leaves enough members that will not.
+  In the first term, `n` [includes the removed hospitals](../bugs/removed-hospital-lets-queued-job-run-again.md). The job never awaits more than all members.
 - Otherwise it **may have run**. The status shows its whole budget as a bound, and an operator's stop marks its costs as lost.
 
 Later jobs wait behind it. If they could pass, the order of the hospitals' reconnection would reorder the queue.
@@ -48,5 +49,5 @@ its costs are "closed" if it has not run. That wait also meets any `min_particip
 - A change that no answering hospital has received is in no remaining file, so nothing can detect it. A hospital that is absent from a job's submission
   until after its stop in the queue is never offered that job.
 - One faulty hospital can end the jobs that were queued at a recovery. It cannot end any other.
-- The wait proves nothing if each participant that answers has lost its model versions and all copies of its ledger, or if the participants have been removed.
-- A site whose ledger copies all precede its joining counts nothing for lost rounds. That holds for any job that a recovery ends.
+- The wait proves nothing if each participant that answers has lost its model versions and all copies of its ledger.
+- Before cluster version 2, a site whose ledger copies all precede its joining [counts nothing](../bugs/old-bundle-forgets-a-queued-job.md) for lost rounds.

@@ -81,6 +81,7 @@ async def test_queued_job_survives_a_forced_recovery_and_starts_once_the_log_is_
         report_budgets(control, math.inf)
         await set_status(control, first, "stopped")
         await control.change_job(requests.ScheduleJob(second.job_id, weight=2), lambda: True)
+        await control._start_queued_job(second.job_id)
         assert is_verified.called and list_statuses(control) == ["stopped", "queued"]
         is_verified.return_value = True
         await wait_for_statuses(control, "stopped", "running")

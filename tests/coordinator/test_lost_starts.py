@@ -4,6 +4,7 @@ import math
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.coordinator import job_control, requests
 from padsum.coordinator.lost_starts import build_lost_costs
@@ -11,11 +12,12 @@ from padsum.coordinator.monitoring.findings import LeaderFindings
 from padsum.coordinator.monitoring.jobs import add_progress
 from padsum.coordinator.monitoring.verdict import judge_federation
 from padsum.operations.recovery import RecoveryPlan, describe_loss
-from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered
+from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered, RosterChanged
 from padsum.protocol.messages import BudgetReport
+from padsum.protocol.roster import sign_roster
 from tests.coordinator.test_job_control import list_statuses, report_budgets, set_status, update_job, wait_for_statuses
 from tests.support.statuses import create_status
-from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term, start_job
+from tests.support.terms import HOSPITAL_COUNT, POLICY, SIGNER, MemoryLog, run_term, start_job
 
 
 @pytest.fixture(autouse=True)
@@ -30,6 +32,11 @@ async def recover_queue(memory_log, **settings):
     memory_log.apply_body(LogRecovered(1000, is_forced=True))
     memory_log.apply_body(JobScheduled(first.job_id, "stopped", JobSchedule()))
     return second
+
+
+def change_roster(memory_log, **changes):
+    roster = memory_log.state.signed_roster.roster
+    memory_log.apply_body(RosterChanged(sign_roster(replace(roster, version=roster.version + 1, **changes), SIGNER)))
 
 
 def describe_job(control, model):
@@ -47,7 +54,7 @@ async def test_job_that_has_started_in_the_lost_log_ends_with_its_whole_budget_a
     if evidence == "model version":
         memory_log.witnessed_job_ids = {model.job_id}
     elif evidence == "interrupted stop":
-        memory_log.apply_body(build_lost_costs(model.job_id))
+        memory_log.apply_body(build_lost_costs(memory_log.state, model.job_id))
     async with run_term(memory_log, max_active_jobs=1) as control:
         report_budgets(control, math.inf)
         if evidence == "account":
@@ -77,6 +84,29 @@ async def test_job_waits_until_its_silent_members_are_too_few_to_have_run_it(coh
         report_budgets(control, math.inf, [required_count - 1])
         await wait_for_statuses(control, "stopped", "running", "queued")
         assert describe_job(control, model).epsilon == 0
+
+
+@pytest.mark.parametrize("removed_count", [1, POLICY.min_participants + 1])
+async def test_removed_hospitals_count_as_silent_until_every_member_has_reported(removed_count):
+    model = await recover_queue(memory_log := MemoryLog())
+    change_roster(memory_log, hospitals=(members := memory_log.state.signed_roster.roster.hospitals[:-removed_count]))
+    required_count = min(HOSPITAL_COUNT - POLICY.min_participants + 1, len(members))
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf, range(required_count - 1))
+        assert "waits for 1 more" in describe_job(control, model).waiting_for
+        report_budgets(control, math.inf, [required_count - 1])
+        await wait_for_statuses(control, "stopped", "running", "queued")
+
+
+@pytest.mark.parametrize("cluster_version", [1, 2])
+async def test_lost_costs_of_a_queued_job_name_its_cohort_for_the_sites_with_old_ledgers(cluster_version):
+    model = await recover_queue(memory_log := MemoryLog(), hospital_ids=tuple(range(12)))
+    change_roster(memory_log, cluster_version=cluster_version)
+    memory_log.witnessed_job_ids = {model.job_id}
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        await wait_for_statuses(control, "stopped", "stopped", "queued")
+    costs = memory_log.state.privacy_costs.jobs[model.job_id]
+    assert [bool(costs.select_site_costs([key]).costs) for key in (11, 12)] == [cluster_version >= 2, False]
 
 
 @pytest.mark.parametrize(("reporting_count", "expected_state"), [(0, "lost"), (HOSPITAL_COUNT, "closed")])

@@ -81,3 +81,13 @@ async def test_restarted_site_reports_and_refuses_a_queued_job_whose_change_the_
         budget.accept_revision(changed.progress)
     else:
         budget.accept_revision(model.progress)
+
+
+@pytest.mark.parametrize("predates_job", [False, True])
+async def test_site_without_a_record_counts_a_lost_job_that_was_queued_in_its_first_session(config, predates_job):
+    jobs, _ = create_jobs(config)
+    model = create_model(JobSpec(), signer=create_operator_signer())
+    jobs.synchronize_costs({}, () if predates_job else (model.job_id,))
+    jobs.synchronize_costs({model.job_id: SiteCosts("lost", costs={"train": 0.0})}, (model.job_id,))
+    jobs.observe_offer(JobOffer(model.job_id, model.describe_job(), "stopped"))
+    assert jobs._learning.budget.ledger.get_lifetime_cost() == model.progress.budget * (not predates_job)

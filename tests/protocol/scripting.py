@@ -76,7 +76,7 @@ class Host:
     def get_import_id(self, job):
         return self.import_id
 
-    def synchronize_costs(self, job_costs):
+    def synchronize_costs(self, job_costs, offered_ids=()):
         self.job_costs = dict(job_costs)
 
     def get_approved_revision(self, job):

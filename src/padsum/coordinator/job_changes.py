@@ -110,7 +110,7 @@ async def _end_job(
     for round_id in job.active_round_ids:
         await leadership.commit(RoundAbandoned(round_id, "an upgrade has ended the job", job_id=job_id))
     if job.status == "queued":
-        await leadership.commit(lost_starts.build_lost_costs(job_id))
+        await leadership.commit(lost_starts.build_lost_costs(state, job_id))
     # A finished job that loses its last model has no longer finished.
     is_undone = job.is_finished and not (model and model.is_finished)
     summary = JobSummary(job.number, job.name, job.cohort_ids, False, job.model_bytes) if is_undone else None

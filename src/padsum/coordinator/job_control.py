@@ -254,7 +254,7 @@ class JobControl:
                 f"rounds.max_active_jobs={self._max_active_count} are running or paused"
             )
         if job_id not in self.term.leader.state.privacy_costs.jobs and self._may_have_run(job_id):
-            await self.term.commit_change(lost_starts.build_lost_costs(job_id))
+            await self.term.commit_change(lost_starts.build_lost_costs(self.term.leader.state, job_id))
         try:
             model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
         except PadsumError as error:

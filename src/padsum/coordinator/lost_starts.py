@@ -8,9 +8,10 @@ See journal/decisions/queued-jobs-after-recovery.md.
 from collections.abc import Set
 
 from padsum.masking.policy import Policy
-from padsum.protocol.costs import JobCosts, PrivacyCosts
+from padsum.protocol.costs import PrivacyCosts
 from padsum.protocol.leader.machine import Leader
-from padsum.protocol.log import CostsMigrated, JobState, LogRecovered
+from padsum.protocol.log import CostsMigrated, JobState, LogRecovered, LogState
+from padsum.protocol.log_transitions import mark_costs_lost
 
 
 def is_recovered(job: JobState) -> bool:
@@ -48,12 +49,14 @@ def count_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> int:
     """Return how many more members must report before the lack of a known start shows that this queued job has not run.
 
     The silent ones must be too few for a round, and the others enough for one, since the silent ones may refuse.
+    Removed hospitals count as silent while any member is, since the roster does not tell when they were removed.
     """
     job, sessions = leader.state.get_job(job_id), leader.sessions
     if not is_recovered_in_queue(job):
         return 0
     member_ids, min_count = set(filter(job.has_member, sessions.member_ids)), policy.min_participants
-    required_count = max(len(member_ids) - min_count + 1, min(min_count, len(member_ids)))
+    issued_count = sum(map(job.has_member, range(sessions.roster.next_hospital_id)))
+    required_count = min(max(issued_count - min_count + 1, min_count), len(member_ids))
     return max(required_count - len(member_ids & sessions.budgets.keys()), 0)
 
 
@@ -72,6 +75,6 @@ def describe_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> s
     )
 
 
-def build_lost_costs(job_id: str) -> CostsMigrated:
+def build_lost_costs(state: LogState, job_id: str) -> CostsMigrated:
     """Return the entry that precedes the stop of a queued job that may have run."""
-    return CostsMigrated(PrivacyCosts({job_id: JobCosts("lost")}))
+    return CostsMigrated(mark_costs_lost(state, PrivacyCosts().add_job(job_id)))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 from typing import cast
 
@@ -130,9 +130,9 @@ class HospitalJobs:
     def get_stored_digest(self, job_id: str) -> bytes | None:
         return None if self._site is None else self._site.get_stored_digest(job_id)
 
-    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts], offered_ids: Iterable[str] = ()) -> None:
         self._job_costs = job_costs
-        self._learning.budget.synchronize_costs(job_costs)
+        self._learning.budget.synchronize_costs(job_costs, offered_ids)
         ended_ids = {job_id for job_id, costs in job_costs.items() if costs.state != "open"}
         if self._site is not None and self._site.set_ended_jobs(ended_ids):
             self._handle_change()

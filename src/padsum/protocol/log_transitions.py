@@ -346,13 +346,12 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
         abandoned_round_count=state.abandoned_round_count + len(state.closed_entries),
         forced_recovery_term=entry.term,
         forced_recovery_time=max(state.forced_recovery_time, entry.wall_time),
-        privacy_costs=_mark_costs_lost(state),
+        privacy_costs=mark_costs_lost(state, state.privacy_costs),
     )
 
 
-def _mark_costs_lost(state: LogState) -> PrivacyCosts:
+def mark_costs_lost(state: LogState, costs: PrivacyCosts) -> PrivacyCosts:
     """A site's ledger may be as old as this log, so the log names the sites that may have had further costs."""
-    costs = state.privacy_costs
     if state.signed_roster is not None and (roster := state.signed_roster.roster).cluster_version >= 2:
         jobs = {job_id: job for job_id, job in state.jobs.items() if job_id in costs.jobs and costs.is_open(job_id)}
         costs = costs.add_lost_cohorts({key: job.cohort_ids or roster.hospital_ids for key, job in jobs.items()})

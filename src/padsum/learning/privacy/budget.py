@@ -6,7 +6,7 @@ import math
 import secrets
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
@@ -114,11 +114,14 @@ class HospitalBudget:
         # Two admissions at once could give the same budget of a patient to both jobs.
         self._admission_lock = threading.Lock()
 
-    def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts]) -> None:
-        """Raise each account to the log's costs, since the ledger may be old or lost, and close the ended jobs."""
+    def synchronize_costs(self, logged_jobs: Mapping[str, SiteCosts], offered_ids: Iterable[str] = ()) -> None:
+        """Raise each account to the log's costs, since the ledger may be old or lost, and close the ended jobs.
+
+        `offered_ids` include the queued jobs, which have no costs, and may have run in a log that a recovery has lost.
+        """
         changes, old_accounts = {}, self.ledger.accounts
         if self._first_logged_ids is None:
-            self._first_logged_ids = frozenset(logged_jobs)
+            self._first_logged_ids = frozenset((*logged_jobs, *offered_ids))
         for job_id in dict.fromkeys((*old_accounts, *logged_jobs)):
             logged, job = logged_jobs.get(job_id), self._jobs[job_id]
             has_all_charges = job.has_all_charges

@@ -1,6 +1,6 @@
 """What a hospital's state machine asks of its site, for all jobs. Every call runs on the protocol's thread."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
 from padsum.protocol.costs import SiteCosts
@@ -32,8 +32,11 @@ class JobHost(Protocol):
     def get_stored_digest(self, job_id: str) -> bytes | None:
         """Return that of the site's model of an ended job, no bytes if it has none, or None if it takes none."""
 
-    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts]) -> None:
-        """Take the record of all of the log's jobs, which includes the uploads of this hospital's other processes."""
+    def synchronize_costs(self, job_costs: Mapping[str, SiteCosts], offered_ids: Iterable[str] = ()) -> None:
+        """Take the record of all of the log's jobs, which includes the uploads of this hospital's other processes.
+
+        At the start of a session, `offered_ids` are the jobs that have this hospital in their cohort.
+        """
 
     def encode_restrictions(self) -> bytes:
         """Return the administrator's refusals for the log's copy, or no bytes if there are none."""

@@ -456,7 +456,7 @@ class Hospital:
         self._durable.check_log(acceptance.version_position)
         self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
         self._job_costs = ({} if acceptance.has_all_costs else self._job_costs) | acceptance.job_costs
-        self._host.synchronize_costs(self._job_costs)
+        self._host.synchronize_costs(self._job_costs, acceptance.job_ids)
         self._last_models.start_session(self._job_costs, acceptance.job_ids)
         for job_id in sorted(self.jobs.keys() - acceptance.job_ids):
             self._remove_job(job_id)
