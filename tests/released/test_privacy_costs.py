@@ -113,7 +113,7 @@ def test_last_model_gives_each_sites_cost_in_every_job():
 
 async def end_job(models, stored_models, **state_fields):
     """Return the committed bodies. `stored_models` has each job's last model or its error, the latest job first."""
-    state = LogState(jobs={"": mock.Mock(version=ModelVersion(9, 9, b"last"), **state_fields)})
+    state = LogState(jobs={"": mock.Mock(version=ModelVersion(9, 9, b"last"), is_finished=False, **state_fields)})
     leadership, archive = mock.AsyncMock(), mock.AsyncMock(**{"find_recoverable_model.return_value": None})
     archive.job_index.get_job = lambda _: mock.Mock(info=JobInfo(1, 0.0, version_digest=b"last"))
     archive.list_jobs.return_value = [
