@@ -12,7 +12,7 @@ so from the second failure on, plans also avoid the holder for 2 to 16 periods, 
 So a site that knows that it cannot record a response says so, in an advisory value, and is in no job's plan until its own probe succeeds.
 The timeout follows the slowest response that a round has needed, and a new leader inherits that measurement.
 
-**Cost.** The first failure still loses the rounds that are active: 2 with the full disk, and 3 with the slow responses. A holder that has failed repeatedly without knowing why returns up to 16 periods,
+**Cost.** The first failure still loses the rounds that are active: 2 with the full disk. With the slow responses, 3 to 5 were lost until the timeout covered the overlapping rounds, which share the uplinks. A holder that has failed repeatedly without knowing why returns up to 16 periods,
 or 300 s, after it has healed. A longer timeout leaves less of the key's lifetime usable.
 
 **Test.** `tests/protocol/test_failed_holders.py` and `tests/hospital/test_sent_recorder.py`.
