@@ -130,6 +130,61 @@ def test_spare_bundle_that_names_the_former_id_continues_its_job(load_site):
     assert spare.ledger.get_lifetime_cost() == pytest.approx(model.progress.max_round_cost)
 
 
+@pytest.mark.parametrize("has_spare_closed_job", [True, False])
+def test_return_from_a_spare_bundle_takes_over_its_uploads(load_site, has_spare_closed_job):
+    log, config = CostLog(), load_site("first", 11)
+    model = log.start_job(JOB)
+    spare_config = replace(config, learning=replace(config.learning, former_hospital_ids=(3,)))
+    for item in (load_site("first", 3), spare_config, spare_config):
+        (daemon := start_daemon(item, log)).reserve_round(model.progress)
+        daemon.charge_upload(model.progress)
+        daemon.ledger.flush()
+        log.close_round(model, participant_ids=(item.hospital_id,))
+    log.start_job(JOB)
+    if has_spare_closed_job:
+        start_daemon(spare_config, log).ledger.flush()
+    (returned := start_daemon(load_site("first", 3), log)).refresh_ledger("default")
+    expected_cost = daemon.ledger.get_lifetime_cost() if has_spare_closed_job else model.progress.budget
+    assert returned.ledger.get_lifetime_cost() == pytest.approx(expected_cost)
+    assert expected_cost > 2 * model.progress.max_round_cost
+    assert not returned.refresh_ledger("default")
+
+
+def test_rehearsal_that_starts_slowly_releases_the_budget_of_a_running_site(load_site):
+    site_log, log = CostLog(), CostLog()
+    site_model, model = site_log.start_job(JOB), log.start_job(JOB)
+    (site := start_daemon(load_site("first"), site_log)).reserve_round(site_model.progress)
+    site.charge_upload(site_model.progress)
+    for hospital_id in range(10):
+        config = load_site("rehearsal", hospital_id)
+        log.start_session(HospitalBudget(config.learning, None, hospital_id, open_ledger(config))).reserve_round(
+            model.progress
+        )
+        site.refresh_ledger("default")
+        site.ledger.store_changes()
+        assert site.ledger.get_account(model.job_id).spent_cost == (model.progress.budget if hospital_id < 9 else 0)
+    site.reserve_round(site_model.progress)
+    site.ledger.flush()
+    assert open_ledger(load_site("first")).get_lifetime_cost() == site_model.progress.max_round_cost
+
+
+@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="each daemon reads the other's admission after its own")
+def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch):
+    daemons = first, second = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]
+    models = [create_model(JOB) for _ in daemons]
+    with monkeypatch.context() as patch:
+        for daemon, model in zip(daemons, models, strict=True):
+            patch.setattr(daemon.ledger, "refresh_copies", lambda *_: None)
+            daemon.reserve_round(model.progress)
+    assert all(daemon.refresh_ledger("default") for daemon in daemons)
+    try:
+        first.reserve_round(models[0].progress)
+    except JobRefusedError:
+        first.ledger.store_changes()
+        second.refresh_ledger("default")
+        second.reserve_round(models[1].progress)
+
+
 def test_running_daemons_of_two_federations_share_the_lifetime_budget(load_site):
     first, second = (start_daemon(load_site(name), CostLog()) for name in ("first", "second"))
     model, next_model = (log := CostLog()).start_job(JOB), create_model(JOB)

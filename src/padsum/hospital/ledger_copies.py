@@ -69,6 +69,8 @@ class _CoveringLedger(PrivacyLedger):
         self._config = config
         self._writers: dict[Path, _CopyWriter] = {}
         self._named_writers: dict[str, _CopyWriter] = {}
+        # By job ID: the federations whose copies have had it open, if this process has learned of its cost from one.
+        self._job_origins: dict[str, frozenset[str]] = {}
         for name, directory in list_dataset_directories(config).items():
             try:
                 self.former_hospital_ids.update(self.adopt_copies(directory))
@@ -104,6 +106,7 @@ class _CoveringLedger(PrivacyLedger):
     def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
         if (writer := self._named_writers.get(name)) is not None:
             self._merge_copies(writer.copy, writer.reader.read_other_copies(), started_job_ids, membership)
+            self._release_rehearsal_jobs(writer.reader.rehearsal_ids)
 
     def list_foreign_jobs(self) -> Collection[str]:
         return {
@@ -147,6 +150,7 @@ class _CoveringLedger(PrivacyLedger):
         have_peers_left = bool(membership.hospital_ids) and peer_ids.isdisjoint(membership.hospital_ids)
         for copy in copies:
             if copy.federation_id != own.federation_id:
+                self._record_origins(copy)
                 self.restore_accounts({key: partial(merge_foreign_account, item) for key, item in copy.jobs.items()})
             elif copy.hospital_id in peer_ids:
                 self.restore_accounts(
@@ -156,6 +160,19 @@ class _CoveringLedger(PrivacyLedger):
                         if have_peers_left or account.state == "closed" or job_id in started_job_ids
                     }
                 )
+
+    def _record_origins(self, copy: DatasetCopy) -> None:
+        with self._lock:
+            for job_id, account in copy.jobs.items():
+                if account.state == "open" and (job_id in self._job_origins or job_id not in self.accounts):
+                    self._job_origins[job_id] = self._job_origins.get(job_id, frozenset()) | {copy.federation_id}
+
+    def _release_rehearsal_jobs(self, rehearsal_ids: frozenset[str]) -> None:
+        """A rehearsal counts as another federation until enough of its hospitals have written their copies."""
+        with self._lock:
+            for job_id, origins in self._job_origins.items():
+                if origins <= rehearsal_ids and self.get_account(job_id).state == "uncertain":
+                    self.update_account(job_id, lambda _: JobAccount("closed"))
 
 
 def list_dataset_directories(config: HospitalConfig) -> dict[str, Path]:

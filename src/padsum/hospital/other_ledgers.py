@@ -42,7 +42,7 @@ class CopyReader:
         next_hospital_id = read_latest_roster(config).roster.next_hospital_id
         federation_id = config.federation_key.hex()[:16]
         self._empty_copy = DatasetCopy(FORMAT_VERSION, {}, federation_id, config.hospital_id, next_hospital_id)
-        self._rehearsal_ids: frozenset[str] = frozenset()
+        self.rehearsal_ids: frozenset[str] = frozenset()
 
     def read_own_copy(self) -> DatasetCopy:
         paths = list_directory(self.directory, self._empty_copy.file_name)
@@ -50,7 +50,7 @@ class CopyReader:
 
     def read_other_copies(self) -> list[DatasetCopy]:
         """Omit those of a rehearsal: a federation that has enrolled a whole round of hospitals on this data set."""
-        prefixes, paths = tuple(self._rehearsal_ids), list_directory(self.directory, "*.json")
+        prefixes, paths = tuple(self.rehearsal_ids), list_directory(self.directory, "*.json")
         copies = [_read_copy(path) for path in paths if not path.name.startswith(prefixes)]
         copies.sort(key=lambda copy: (copy.federation_id, copy.hospital_id))
         pair_counts = Counter(
@@ -58,9 +58,9 @@ class CopyReader:
             for first, second in itertools.pairwise(copies)
             if first.federation_id == second.federation_id and not first.precedes(second)
         )
-        self._rehearsal_ids |= {key for key, count in pair_counts.items() if count + 1 >= MIN_REHEARSAL_SIZE}
+        self.rehearsal_ids |= {key for key, count in pair_counts.items() if count + 1 >= MIN_REHEARSAL_SIZE}
         own_name = self._empty_copy.file_name
-        return [copy for copy in copies if copy.federation_id not in self._rehearsal_ids and copy.file_name != own_name]
+        return [copy for copy in copies if copy.federation_id not in self.rehearsal_ids and copy.file_name != own_name]
 
 
 def merge_foreign_account(other: JobAccount, own: JobAccount) -> JobAccount:
@@ -77,9 +77,11 @@ def merge_foreign_account(other: JobAccount, own: JobAccount) -> JobAccount:
 def merge_peer_account(other: JobAccount, own: JobAccount) -> JobAccount:
     """`other` is from another ID of this federation, whose uploads the log does not report to this hospital.
 
-    A copy has all charges only once its job is closed, so an open job counts at its whole budget.
+    A copy has all charges only once its job is closed, so an open job counts at its whole budget. If both IDs have
+    admitted the job, the later one's costs include the earlier one's, and are merged once `own` is closed.
     """
-    if own.budget or own.is_unprotected or other.state == "seen":
+    is_merge_due = own.state == "closed" and other.state != "uncertain"
+    if (own.budget and not is_merge_due) or own.is_unprotected or other.state == "seen":
         return own
     costs = other.costs if other.state == "closed" else other.costs | {"train": other.committed_cost}
     return own.merge_copy(replace(other, state="closed", costs=costs, has_unknown_selection=not other.secret_id))
