@@ -139,6 +139,27 @@ def test_view_of_an_archive_can_only_be_declared(tmp_path):
     assert dataset.selection.views == ("pa",)
 
 
+@pytest.mark.parametrize("has_earlier_cache", [False, True])
+def test_data_set_holds_no_unkeyed_hash_of_a_dicom_id(tmp_path, monkeypatch, has_earlier_cache):
+    def connect_without_secure_delete(*arguments, connect=sqlite3.connect, **options):
+        """That is SQLite's default, which some distributions change."""
+        (connection := connect(*arguments, **options)).execute("PRAGMA secure_delete = OFF")
+        return connection
+
+    monkeypatch.setattr(sqlite3, "connect", connect_without_secure_delete)
+    write_dicom(tmp_path / "a", PatientID="7")
+    (tmp_path / "labels.csv").write_text("file,mass\na,1\n")
+    (directory := tmp_path / "dataset").mkdir()
+    digest = hash_patient_id("7")[:8]
+    if has_earlier_cache:
+        with closing(sqlite3.connect(directory / "cache.sqlite")) as connection, connection:
+            connection.execute("CREATE TABLE embeddings (patient BLOB, features BLOB)")
+            connection.executemany("INSERT INTO embeddings VALUES (?, ?)", [(digest, bytes(2000))] * 100)
+            connection.execute("PRAGMA user_version = 3")
+    import_dataset(tmp_path, directory)
+    assert not any(digest in path.read_bytes() for path in directory.iterdir())
+
+
 def test_cache_of_format_4_is_reused_and_loses_its_hashes_of_ids(tmp_path):
     write_dicom(tmp_path / "a", PatientID="7")
     (tmp_path / "labels.csv").write_text("file,mass\na,1\n")

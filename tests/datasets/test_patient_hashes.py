@@ -18,6 +18,7 @@ from padsum.datasets.splits import hash_patient_id
 from padsum.errors import ConfigError
 from padsum.operations.patient_secret import SECRET_FILE_NAME
 from tests.support.cluster import run_padsum
+from tests.support.images import encode_dicom
 from tests.support.patients import BACKBONE, collect_hashes, create_bundle, import_patients, write_export
 
 
@@ -85,6 +86,14 @@ def test_splits_identify_patients_unless_leading_zeros_may_change(tmp_path, id_f
     assert (dataset.split_fractions is not None) == has_fractions
 
 
+def replace_backbone(monkeypatch, identity):
+    backbone = SimpleNamespace(identity=identity, image_size=8, feature_count=64)
+    monkeypatch.setattr("padsum.datasets.importer.load_backbone", lambda *_: backbone)
+    monkeypatch.setattr(
+        "padsum.datasets.embedding.embed_images", lambda _, batch: batch.reshape(len(batch), -1) + len(identity)
+    )
+
+
 @pytest.mark.parametrize("has_cache", [True, False])
 def test_new_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch, has_cache):
     def import_images(numbers, prefix):
@@ -92,26 +101,48 @@ def test_new_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monk
         (tmp_path / "labels.csv").write_text("file,patient_id,mass\n" + rows)
         return api.import_data(tmp_path, tmp_path / "dataset", stable_patient_ids=bundle, skip_invalid=True).dataset
 
-    def replace_backbone(identity):
-        backbone = SimpleNamespace(identity=identity, image_size=8, feature_count=64)
-        monkeypatch.setattr("padsum.datasets.importer.load_backbone", lambda *_: backbone)
-        monkeypatch.setattr(
-            "padsum.datasets.embedding.embed_images", lambda _, batch: batch.reshape(len(batch), -1) + len(identity)
-        )
-
     for number in range(12):
         Image.fromarray(np.random.default_rng(number).integers(0, 256, (96, 96), np.uint8)).save(
             tmp_path / f"{number}.png"
         )
     hashes = collect_hashes(import_images(range(6), "first-"))
-    replace_backbone("second")
+    replace_backbone(monkeypatch, "second")
     if not has_cache:
         (tmp_path / "dataset/cache.sqlite").unlink()
     with pytest.raises(DataError, match="not stable: 6 of the 6 images" if has_cache else "may not be stable"):
         import_images(range(6), "second-")
     assert collect_hashes(import_images(range(6), "first-")) == hashes
-    replace_backbone("third")
+    replace_backbone(monkeypatch, "third")
     assert not collect_hashes(import_images(range(6, 12), "first-")) & hashes
+
+
+def test_new_pseudonyms_in_dicom_headers_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch):
+    def import_images(prefix):
+        for number in range(6):
+            pixels = np.random.default_rng(number).integers(0, 256, (96, 96), np.uint8)
+            (tmp_path / f"{number}.dcm").write_bytes(encode_dicom(pixels, PatientID=f"{prefix}{number}"))
+        return api.import_data(tmp_path, tmp_path / "dataset", stable_patient_ids=bundle).dataset
+
+    (tmp_path / "labels.csv").write_text("file,mass\n" + "".join(f"{number}.dcm,{number % 2}\n" for number in range(6)))
+    hashes = collect_hashes(import_images("first-"))
+    replace_backbone(monkeypatch, "second")
+    with pytest.raises(DataError, match="may not be stable"):
+        import_images("second-")
+    assert collect_hashes(import_images("first-")) == hashes
+
+
+@pytest.mark.parametrize("array_name", ["features", "labels", "patient_hashes"])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["flipped bit", "lost"])
+def test_new_pseudonyms_are_refused_after_damage_to_the_earlier_import(tmp_path, bundle, array_name, is_lost):
+    hashes = collect_hashes(import_patients(directory := tmp_path / "dataset", range(60), bundle).dataset)
+    [path] = directory.glob(f"train-{array_name}-*.npy")
+    content = path.read_bytes()
+    path.write_bytes(b"" if is_lost else content[:-1] + bytes([content[-1] ^ 1]))
+    with pytest.raises(DataError, match="not stable"):
+        import_patients(directory, range(60), bundle, "export2-{}")
+    report = import_patients(directory, range(60), bundle)
+    assert collect_hashes(report.dataset) == hashes
+    assert bool(report.source.notes) == (is_lost and array_name != "labels")
 
 
 def test_import_says_when_it_loses_the_earlier_hashes(tmp_path, bundle):

@@ -65,10 +65,11 @@ class EmbeddingCache:
         self._connection = sqlite3.connect(path, timeout=60)
         with self._run_transaction() as connection:
             (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version < 4:  # Its rows lack a checksum, and may be of files that are now refused.
+            if version < 4:  # Its rows have hashes of IDs and no checksum, and may be of files that are now refused.
                 connection.executescript(f"""
                     PRAGMA page_size = 16384;
                     PRAGMA journal_mode = WAL;
+                    PRAGMA secure_delete = ON;
                     BEGIN;
                     DROP TABLE IF EXISTS embeddings;
                     CREATE TABLE embeddings (key BLOB PRIMARY KEY, content BLOB);

@@ -136,7 +136,9 @@ def import_dataset(
 
         order = np.argsort(report.patient_indices, kind="stable")
         if earlier is not None and patients is not None:
-            check_stable_ids(output_directory, earlier, identity, patients, report.digests, cache)
+            check_stable_ids(
+                output_directory, earlier, identity, patients, report.digests, cache, source.has_dicom_file
+            )
         batches_by_split = {
             name: map(read_examples, iterate_row_batches(order[report.split_indices[order] == index]))
             for index, name in enumerate(SPLIT_NAMES)

@@ -1,17 +1,18 @@
 """Keyed hashes of patient IDs, by which a site recognizes a patient in all of its imports."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX
 from padsum.datasets.cache import EmbeddingCache
-from padsum.datasets.dataset import DataError, Dataset, compute_feature_digest, load_dataset, read_manifest
+from padsum.datasets.dataset import SPLIT_NAMES, DataError, compute_feature_digest, map_array, read_manifest
 from padsum.datasets.splits import compute_spelling_key, list_padded_spellings
 from padsum.datasets.writer import iterate_row_batches
 
@@ -37,6 +38,14 @@ class HashedPatients:
 
 
 @dataclass(frozen=True)
+class EarlierImport:
+    """`pairs` has the digest of each readable row's features, and its patient's hash."""
+
+    backbone: str
+    pairs: list[tuple[bytes, int]] = field(repr=False)
+
+
+@dataclass(frozen=True)
 class PatientSecret:
     """It is kept outside the data set, whose hashes could otherwise be inverted by trying all IDs."""
 
@@ -46,10 +55,10 @@ class PatientSecret:
     def secret_id(self) -> str:
         return hashlib.blake2b(key=self.value, digest_size=_HASH_BYTES, person=b"secret ID").hexdigest()
 
-    def hash_patients(self, patient_ids: Sequence[str], earlier: Dataset | None) -> HashedPatients:
+    def hash_patients(self, patient_ids: Sequence[str], earlier: EarlierImport | None) -> HashedPatients:
         """A patient keeps the hash that they have in the `earlier` import, whatever their leading zeros are now."""
         indices = {patient_id: index for index, patient_id in enumerate(dict.fromkeys(patient_ids))}
-        earlier_hashes = {value for _, value in _list_pairs(earlier)} if earlier else set()
+        earlier_hashes = {value for _, value in earlier.pairs} if earlier else set()
         hashes = np.zeros((len(indices), 1 + ALIAS_COUNT), np.uint64)
         for patient_id, index in indices.items():
             spellings = dict.fromkeys([patient_id, *list_padded_spellings(patient_id, ALIAS_COUNT)])
@@ -64,15 +73,29 @@ class PatientSecret:
         return int.from_bytes(digest, "little")
 
 
-def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Dataset | None:
+def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> EarlierImport | None:
     """Return the import in `directory` if its hashes have `secret_id`. Add to `notes` if they have another one."""
     try:
-        if not (earlier_secret_id := read_manifest(directory).patient_secret_id):
-            return None
-        if secret_id == earlier_secret_id:
-            return load_dataset(directory)
+        manifest = read_manifest(directory)
     except DataError:
         return None
+    if not manifest.patient_secret_id:
+        return None
+    if secret_id == manifest.patient_secret_id:
+        # A damaged row only fails to match, so the others are compared although the checksum is wrong.
+        manifest = msgspec.structs.replace(manifest, checksums={})
+        pairs: list[tuple[bytes, int]] = []
+        for split in SPLIT_NAMES:
+            try:
+                features, hashes = (
+                    map_array(directory, manifest, split, key) for key in ("features", "patient_hashes")
+                )
+            except DataError:
+                notes.append(f"The earlier import's {split} split is unreadable, so its patient IDs were not compared.")
+            else:
+                digests = (compute_feature_digest(row.tobytes()) for row in np.asarray(features))
+                pairs += zip(digests, hashes.tolist(), strict=True)
+        return EarlierImport(manifest.backbone, pairs)
     notes.append(
         "The earlier import had another bundle's patient secret, so its jobs count for all patients of this one. "
         "If you still have that secret, copy it into this bundle and import again."
@@ -84,18 +107,20 @@ def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Da
 
 def check_stable_ids(
     directory: Path,
-    earlier: Dataset,
+    earlier: EarlierImport,
     backbone: str,
     patients: HashedPatients,
     content_digests: NDArray[np.uint8],
     cache: EmbeddingCache,
+    has_dicom_file: Callable[[], bool],
 ) -> None:
     """Raise DataError if most images that `earlier` has too have another patient ID now. A few may be corrections.
 
-    An image is recognized by its features under any backbone in `cache`.
+    An image is recognized by its features under any backbone in `cache`. That links two backbones by a file's content,
+    which a new ID in a DICOM header changes.
     """
     hashes_by_features: dict[bytes, set[int]] = {}
-    for digest, value in _list_pairs(earlier):
+    for digest, value in earlier.pairs:
         hashes_by_features.setdefault(digest, set()).add(value)
     hashes_by_content = {
         content_digest: values
@@ -117,21 +142,11 @@ def check_stable_ids(
             "--stable-patient-ids"
         )
     has_embeddings = any(name.startswith(EMBEDDINGS_PREFIX) for name in (backbone, earlier.backbone))
-    is_comparable = backbone == earlier.backbone or (bool(hashes_by_content) and not has_embeddings)
-    if not (matches or is_comparable) and set(patients.hashes[:, 0].tolist()).isdisjoint(
-        value for values in hashes_by_features.values() for value in values
-    ):
+    if matches or backbone == earlier.backbone or (hashes_by_content and not has_embeddings and not has_dicom_file()):
+        return
+    if set(patients.hashes[:, 0].tolist()).isdisjoint(value for _, value in earlier.pairs):
         raise DataError(
             f"nothing was imported, because the patient IDs may not be stable: {directory} has none of them, and its "
             f"images of backbone={earlier.backbone!r} cannot be compared with these; export the same IDs, or omit "
             "--stable-patient-ids. If all patients are new, import them into a new directory, and copy ledgers/ there"
         )
-
-
-def _list_pairs(dataset: Dataset) -> list[tuple[bytes, int]]:
-    """Return the digest of each row's features, and its patient's hash."""
-    pairs: list[tuple[bytes, int]] = []
-    for examples in dataset.splits.values():
-        assert examples.patient_hashes is not None
-        pairs += zip(examples.iterate_digests(), examples.patient_hashes.tolist(), strict=True)
-    return pairs
