@@ -62,6 +62,7 @@ def test_late_call_is_killed_and_a_job_update_gives_more_time(tmp_path):
     [
         "raise ValueError('one record')",
         "import time; time.sleep(600)",
+        "if not 'one record':\n    create = None",
         "if 'one record':\n    import absent_decoder",
         "def create(context):\n    import absent_decoder",
         "from padsum.learning.trainer import PluginSetupError\nraise PluginSetupError('one record')",
@@ -90,6 +91,15 @@ def test_plugin_may_extend_the_search_path_before_an_import(tmp_path, source):
     (tmp_path / "extend_path.py").write_text("import sys; sys.path.append(__file__[:-14] + 'library')")
     (tmp_path / "plugin.py").write_text(f"{source}\nimport site_library")
     check_installation(f"{tmp_path}/plugin.py:create")
+
+
+def test_module_on_the_search_path_may_extend_it(tmp_path, monkeypatch):
+    for name in ("site", "plugins"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "site/site_paths.py").write_text("import sys; sys.path.append('library')")
+    (tmp_path / "plugins/plugin.py").write_text("import site_paths\nimport site_library")
+    monkeypatch.syspath_prepend(tmp_path / "site")
+    check_installation(f"{tmp_path}/plugins/plugin.py:create")
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,8 @@ import ast
 import contextlib
 import importlib
 import importlib.util
+import site
+import sys
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
@@ -34,10 +36,17 @@ def check_installation(import_path: str) -> None:
             return  # A package's own code runs before its modules are searched.
         path = Path(str(spec.origin))
     for name in _list_leading_imports(path):
-        if _find_spec(name, directories) is None:
+        if (spec := _find_spec(name, directories)) is None:
             raise PluginSetupError(f"trainer {import_path!r} imports the module {name!r}, which is not installed")
-        if PathFinder.find_spec(name, list(map(str, directories))) is not None:
-            return  # The plug-in's other files may extend `sys.path`.
+        if not _is_library(spec):
+            return  # The site's own code may extend `sys.path`.
+
+
+def _is_library(spec: ModuleSpec) -> bool:
+    """Return whether the module is padsum, or from the standard library or an installed package."""
+    if spec.name == "padsum" or spec.name in sys.stdlib_module_names:
+        return True
+    return any(map(Path(spec.origin or "").is_relative_to, (*site.getsitepackages(), site.getusersitepackages())))
 
 
 def _find_spec(name: str, directories: list[Path]) -> ModuleSpec | None:
