@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.evaluation_coverage import Case, measure_job, run_job
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, Examples
+from padsum.datasets.importer import import_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError
 from padsum.learning import encoding
@@ -105,6 +106,22 @@ def test_training_job_reports_its_groups_inside_its_budget():
         assert len(estimates) == 5
         assert all(item.value == pytest.approx(overall[name].value, abs=0.2) for name, item in estimates.items())
     assert "<td>age=65+</td>" in render_page(report).decode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import has an attribute if any image has a value")
+def test_value_of_one_image_decides_no_refusal_of_subgroups(tmp_path):
+    def is_refused(first_sex):
+        path, sexes = tmp_path / "export.npz", [first_sex] + [""] * 19
+        np.savez(path, embeddings=np.eye(20), labels=np.arange(20) % 2, patient_ids=np.arange(20), sex=sexes)
+        dataset = import_dataset(path, tmp_path / "dataset", "embeddings:test").dataset
+        job = build_job(subgroups=("sex",), backbone=dataset.backbone, feature_count=20, labels=dataset.label_names)
+        try:
+            build_contributor(dataset=dataset).check_job(create_model(job))
+        except JobRefusedError:
+            return True
+        return False
+
+    assert is_refused("F") == is_refused("")
 
 
 def test_hospital_whose_import_lacks_an_attribute_refuses_the_job():

@@ -147,6 +147,11 @@ def test_refusal_does_not_say_how_the_records_have_changed(tmp_path, model):
     assert len(texts) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="the site refuses instead of leaving the patient out")
+def test_one_moved_patient_decides_no_refusal(tmp_path, model):
+    compute_split_costs(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model)
+
+
 def test_old_record_accepts_only_logged_imports(tmp_path, model):
     old_record = get_record_path(tmp_path, model.job_id).read_bytes()
     extended, moved = select_dataset([*range(20), *range(40, 50)]), select_dataset(test=range(30, 50))
