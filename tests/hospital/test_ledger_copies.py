@@ -168,6 +168,22 @@ def test_rehearsal_that_starts_slowly_releases_the_budget_of_a_running_site(load
     assert open_ledger(load_site("first")).get_lifetime_cost() == site_model.progress.max_round_cost
 
 
+def test_tenth_hospital_of_a_rehearsal_joins_a_job_that_has_a_round(load_site):
+    model = (log := CostLog()).start_job(JOB)
+    for hospital_id in range(9):
+        start_daemon(load_site("rehearsal", hospital_id), log).reserve_round(model.progress)
+    log.close_round(model)
+    (late := start_daemon(config := load_site("rehearsal", 9), log)).refresh_ledger("default")
+    with pytest.raises(JobRefusedError, match="another hospital ID"):
+        late.reserve_round(model.progress)
+    late.ledger.store_changes()
+    assert late.refresh_ledger("default")
+    late.ledger.store_changes()
+    start_daemon(config, log).reserve_round(model.progress)
+    late.reserve_round(model.progress)
+    assert not late.refresh_ledger("default") and late.ledger.get_lifetime_cost() == 0
+
+
 @pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="each daemon reads the other's admission after its own")
 def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch):
     daemons = first, second = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]

@@ -71,6 +71,8 @@ class _CoveringLedger(PrivacyLedger):
         self._named_writers: dict[str, _CopyWriter] = {}
         # By job ID: the federations whose copies have had it open, if this process has learned of its cost from one.
         self._job_origins: dict[str, frozenset[str]] = {}
+        # By job ID: the account before this process took over a job that another ID of this federation has open.
+        self._replaced_accounts: dict[str, JobAccount] = {}
         for name, directory in list_dataset_directories(config).items():
             try:
                 self.former_hospital_ids.update(self.adopt_copies(directory))
@@ -106,7 +108,7 @@ class _CoveringLedger(PrivacyLedger):
     def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
         if (writer := self._named_writers.get(name)) is not None:
             self._merge_copies(writer.copy, writer.reader.read_other_copies(), started_job_ids, membership)
-            self._release_rehearsal_jobs(writer.reader.rehearsal_ids)
+            self._release_rehearsal_jobs(writer.reader.rehearsal_ids, writer.copy.federation_id)
 
     def list_foreign_jobs(self) -> Collection[str]:
         return {
@@ -148,6 +150,27 @@ class _CoveringLedger(PrivacyLedger):
         former_ids = {*self.former_hospital_ids, *self._config.learning.former_hospital_ids}
         peer_ids = {copy.hospital_id for copy in copies if copy.federation_id == own.federation_id} - former_ids
         have_peers_left = bool(membership.hospital_ids) and peer_ids.isdisjoint(membership.hospital_ids)
+        with self._lock:
+            earlier = {
+                job_id: self.get_account(job_id)
+                for copy in copies
+                if copy.federation_id == own.federation_id and copy.hospital_id in peer_ids
+                for job_id, account in copy.jobs.items()
+                if account.state == "open" and self.get_account(job_id).state == "seen"
+            }
+            self._merge_other_accounts(own, copies, peer_ids, started_job_ids, have_peers_left)
+            self._replaced_accounts |= {
+                job_id: account for job_id, account in earlier.items() if self.get_account(job_id).state == "closed"
+            }
+
+    def _merge_other_accounts(
+        self,
+        own: DatasetCopy,
+        copies: list[DatasetCopy],
+        peer_ids: Container[int],
+        started_job_ids: Container[str],
+        have_peers_left: bool,
+    ) -> None:
         for copy in copies:
             if copy.federation_id != own.federation_id:
                 self._record_origins(copy)
@@ -162,17 +185,23 @@ class _CoveringLedger(PrivacyLedger):
                 )
 
     def _record_origins(self, copy: DatasetCopy) -> None:
-        with self._lock:
-            for job_id, account in copy.jobs.items():
-                if account.state == "open" and (job_id in self._job_origins or job_id not in self.accounts):
-                    self._job_origins[job_id] = self._job_origins.get(job_id, frozenset()) | {copy.federation_id}
+        for job_id, account in copy.jobs.items():
+            if account.state == "open" and (job_id in self._job_origins or job_id not in self.accounts):
+                self._job_origins[job_id] = self._job_origins.get(job_id, frozenset()) | {copy.federation_id}
 
-    def _release_rehearsal_jobs(self, rehearsal_ids: frozenset[str]) -> None:
-        """A rehearsal counts as another federation until enough of its hospitals have written their copies."""
+    def _release_rehearsal_jobs(self, rehearsal_ids: frozenset[str], own_federation_id: str) -> None:
+        """A rehearsal's copies count as any others until enough of its hospitals have written theirs."""
         with self._lock:
+            while self._replaced_accounts and own_federation_id in rehearsal_ids:
+                job_id, account = self._replaced_accounts.popitem()
+                self.update_account(job_id, partial(_restore_account, account))
             for job_id, origins in self._job_origins.items():
                 if origins <= rehearsal_ids and self.get_account(job_id).state == "uncertain":
                     self.update_account(job_id, lambda _: JobAccount("closed"))
+
+
+def _restore_account(earlier: JobAccount, account: JobAccount) -> JobAccount:
+    return replace(earlier, accepted=account.accepted, restore_count=account.restore_count)
 
 
 def list_dataset_directories(config: HospitalConfig) -> dict[str, Path]:
