@@ -233,6 +233,21 @@ def test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_t
     assert "kaposi" not in str(error.value)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="0.5.0 has not recorded where an import's labels are from"
+)
+def test_finding_of_one_patient_changes_the_count_of_an_earlier_import_by_one_patient():
+    def compute_count(label_names, rows):
+        dataset = dataclasses.replace(
+            build_site(rows), label_names=label_names, selection=Selection(), importer_version="0.5.0"
+        )
+        return build_contributor(dataset=dataset, privacy=model.job.privacy).compute(model).values
+
+    model = create_count(labels=["hernia"], privacy=OFF)
+    difference = compute_count(("mass", "hernia"), [[1, 0]] * 20 + [[0, 1]]) - compute_count(("mass",), [[1]] * 20)
+    assert np.linalg.norm(difference) <= 1.01
+
+
 def test_larger_epsilon_gets_a_warning():
     assert "gains nothing" in describe_unused_settings(create_count(privacy={"epsilon": 8}).job)
     assert not describe_unused_settings(create_count(privacy={"epsilon": 8, **OFF}).job)
