@@ -1,7 +1,7 @@
 # A rehearsal took a running site's budget
 
 **Found by** an independent test of the fixes to the budgets, by a model. Four hospitals of a rehearsal started its job before the others, on the data set of a running site. That site counted the job in full, for good:
-its lifetime epsilon was 3.70 for a true 2.50. 0.5.0 did not.
+its lifetime epsilon was 3.70 for a true 2.50. A rehearsal of epsilon 8 stopped its running study. 0.5.0 did neither.
 Likewise, if a rehearsal's first round had only nine of the hospitals on one data set, the later ones took the job for a spare bundle's, and never joined it.
 
 **Cause.** [The periodic read](../decisions/shared-data-sets.md) took the first copies for another federation's. From the tenth on it ignored them, and so never saw the job end.
