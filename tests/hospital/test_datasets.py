@@ -221,16 +221,8 @@ async def test_damaged_data_set_is_withdrawn_until_it_is_repaired(config, jobs, 
 
 async def test_damage_during_a_computation_discards_its_result(config, jobs):
     contributor, model = await import_dataset(config, jobs, "adults")
-
-    def damage_and_compute(*arguments, **options):
-        flip_last_bit(find_array(config, "features"))
-        return compute_result(*arguments, **options)
-
-    with (
-        mock.patch("padsum.learning.contributor.compute_result", damage_and_compute),
-        pytest.raises(JobRefusedError, match="is damaged"),
-    ):
-        contributor.compute(model)
+    with pytest.raises(JobRefusedError, match="is damaged"):
+        compute_with_damage(contributor, model, find_array(config, "features"))
 
 
 async def test_truncated_file_is_not_read(config, jobs):
@@ -255,3 +247,52 @@ async def test_import_of_an_earlier_release_is_reported_and_refused_until_it_is_
     await wait_until_async(lambda: contributor.site.datasets["adults"] is not earlier)
     upload_update(contributor, model)
     assert not any(jobs.list_problems()) and _check_data(config, directory)[0] == "ok"
+
+
+def compute_with_damage(contributor, model, path, error=None):
+    """Flip a bit of `path` during the computation, which then raises `error` if there is one."""
+
+    def damage_and_compute(*arguments, **options):
+        flip_last_bit(path)
+        if error:
+            raise error
+        return compute_result(*arguments, **options)
+
+    with mock.patch("padsum.learning.contributor.compute_result", damage_and_compute):
+        contributor.compute(model)
+
+
+async def test_damage_that_makes_a_computation_raise_is_named(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    with pytest.raises(JobRefusedError, match="is damaged"):
+        compute_with_damage(contributor, model, find_array(config, "features"), ValueError("Input contains NaN"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check precedes a call of a fixed duration")
+async def test_damage_during_a_computation_of_a_fixed_duration_discards_its_result(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    with (
+        mock.patch.object(contributor.site.plugins, "get_fixed_duration", return_value=1.0),
+        pytest.raises(JobRefusedError, match="is damaged"),
+    ):
+        compute_with_damage(contributor, model, find_array(config, "features"))
+
+
+async def test_damaged_images_are_not_given_to_a_plugin(config, jobs):
+    dataset = build_dataset(20)
+    splits = {name: replace(item, images=np.ones((20, 16, 16), np.uint8)) for name, item in dataset.splits.items()}
+    save_dataset(directory := config.bundle_directory / "adults", replace(dataset, **splits))
+    add_dataset(config, "adults", directory)
+    permit_trainer(config, IMPORT_PATH, is_permitted=True)
+    jobs.reload_settings()
+    model = create_model(build_job(dataset="adults", trainer=IMPORT_PATH), np.zeros(1, np.float32))
+    jobs.create_updates(model.job_id)
+    contributor = jobs.get_runner(model.job_id).contributor
+    await wait_until_async(lambda: "adults" in contributor.site.datasets)
+    flip_last_bit(path := find_array(config, "images"))
+    trainer = mock.Mock()
+    contributor.site.get_trainer = lambda _: trainer
+    with pytest.raises(JobRefusedError, match="is damaged"):
+        contributor.compute(model)
+    trainer.train.assert_not_called()
+    assert any(f"{path} is damaged" in problem for problem in jobs.list_problems())

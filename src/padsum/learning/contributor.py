@@ -328,9 +328,10 @@ class Contributor:
         if self.site.plugins.get_fixed_duration(job):
             self.site.verify_dataset(job, dataset, array_names)
             return compute_values()
-        result = compute_values()
-        self.site.verify_dataset(job, dataset, array_names)
-        return result
+        try:
+            return compute_values()
+        finally:
+            self.site.verify_dataset(job, dataset, array_names)  # Damage may also be the cause of an exception.
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
         """Return whether the last contribution may still be encoded, before the one that is being computed."""
