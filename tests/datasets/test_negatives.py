@@ -151,3 +151,28 @@ def test_earlier_import_joins_a_new_job_only_after_its_confirmation(tmp_path, re
     confirm_negatives(directory)
     confirmed = load_dataset(directory)
     assert find_refusal(confirmed, label_map) is None and confirmed.revision == dataset.revision
+
+
+@pytest.mark.parametrize("label", ["pneumonia?", "not assessed"])
+@pytest.mark.parametrize("other_findings", [None, "negative"])
+@pytest.mark.parametrize("column", ["secondary diagnosis", "2nd diagnosis"])
+def test_second_column_makes_a_label_missing_as_the_map_says(tmp_path, label, other_findings, column):
+    arguments = f"mass,\nCOVID-19,{label}", f"file,patient,diagnosis,{column}"
+    assert read_values(tmp_path, "mass,COVID-19", *arguments, other_findings=other_findings) == [1, 0, -1]
+    assert read_values(tmp_path, "pneumonia,COVID-19", *arguments, other_findings=other_findings) == [1, 0, 1]
+
+
+@pytest.mark.parametrize("further_row", ["", "consolidation,pneumonia"])
+def test_translation_of_a_source_of_the_job_needs_its_labels(tmp_path, further_row):
+    cells, row = ["pneumonia", "Konsolidierung"], "Konsolidierung,consolidation\n"
+    dataset = import_site(tmp_path, cells, row + further_row)
+    assert "`konsolidierung,pneumonia` in its --label-map" in (find_refusal(dataset, SUBTYPE_MAP) or "")
+    assert find_refusal(dataset, get_job_fields(dataset)["label_map"]) is None
+    assert find_refusal(import_site(tmp_path, cells, f"{row}Konsolidierung,pneumonia"), SUBTYPE_MAP) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source that only the site lists may be a translation")
+def test_site_refuses_a_job_whose_own_data_has_one_of_its_positive_sources_as_negative(tmp_path):
+    cells = ["pneumonia", "consolidation"]
+    job_map = get_job_fields(import_site(tmp_path, cells, other_findings="negative")).get("label_map", {})
+    assert find_refusal(import_site(tmp_path, cells, "consolidation,pneumonia"), job_map)

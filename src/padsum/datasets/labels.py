@@ -62,7 +62,9 @@ _METADATA_COLUMNS: Final = (
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),
 )
 _SENTENCE_COLUMN: Final = "labelslocalizationsbysentence"  # PadChest derives its column of findings from this one.
-_ORDINAL_PATTERN: Final = re.compile(r"\d+|primary|secondary|tertiary|second|third|other|additional|further|extra")
+_ORDINAL_PATTERN: Final = re.compile(
+    r"\d+(st|nd|rd|th)?|primary|secondary|tertiary|second|third|other|additional|further|extra"
+)
 _ANNOTATED_VALUE_PATTERN: Final = re.compile(r"[01]([.,]0*)? +\D+")  # Such as "1 (yes)".
 
 
@@ -92,8 +94,10 @@ def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions)
         labels = _read_findings(table, finding_index, label_map, options)
         other_columns = [name for name in text_columns if name not in (table.columns[finding_index], _SENTENCE_COLUMN)]
         _check_other_columns(table, other_columns, labels, label_map)
+        further_columns = list(filter(_is_finding_column, other_columns))
+        _apply_unassessed_findings(table, further_columns, labels, label_map)
         if options.other_findings != "negative":
-            _check_further_findings(table, list(filter(_is_finding_column, other_columns)), labels, label_map)
+            _check_further_findings(table, further_columns, labels, label_map)
         _check_status_columns(table, [name for name in other_columns if _is_value_column(name)], labels)
         return labels
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
@@ -177,6 +181,15 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
                         f"column {column!r} names {labels.names[index]!r}, but the column of findings does not; "
                         "join the two columns, or select one with --findings-column",
                     )
+
+
+def _apply_unassessed_findings(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
+    """In place, make a negative missing if `label_map` says that a finding in `columns` does not rule it out."""
+    for index in map(table.columns.index, columns if label_map.unassessed_keys_by_source else ()):
+        for (_, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+            for name in split_findings(cells[index]):
+                indices = label_map.find_unassessed(name, labels.names)
+                values[indices] = np.where(values[indices] == NEGATIVE, UNKNOWN, values[indices])
 
 
 def _check_further_findings(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:

@@ -129,6 +129,17 @@ def describe_unlisted_source(
                 f"job.label_map has {list(names)} for {source!r}, which the data set may count as negative; "
                 f"import it again with {rows} in its --label-map, also if no image has that finding"
             )
+    # A map is applied once, so a site's translation into a source of the job gives none of that source's labels.
+    job_labels_by_key = {get_name_key(source): names for source, names in job_selection.label_map.items()}
+    for source, targets in selection.label_map.items():
+        missing_keys = label_keys - set(map(get_name_key, targets))
+        for target in () if get_name_key(source) in job_labels_by_key else targets:
+            for name in job_labels_by_key.get(get_name_key(target), ()):
+                if get_name_key(name) in missing_keys:
+                    return (
+                        f"job.label_map has {name!r} for {target!r}, into which the data set translates {source!r}; "
+                        f"import it again with `{source},{name}` in its --label-map"
+                    )
     return None
 
 
