@@ -215,3 +215,68 @@ def test_view_code_and_indicator_column_state_a_view(tmp_path):
     (tmp_path / "images" / "labels.csv").write_text(table)
     source = api.import_data(tmp_path / "images", tmp_path / "dataset", assume_view="frontal").source
     assert source.labels.tolist() == [[1]] and source.notes == ["2 images with view 'lateral' are left out."]
+
+
+@pytest.mark.parametrize(
+    ("value", "meaning", "view"),
+    [
+        ("R-10214", "posterior-anterior", PA),
+        ("272479007", "Posteroanterior projection", PA),
+        ("399348003", "Antero-posterior (AP)", AP),
+        ("R-10236", "seitlich links", LATERAL),
+        ("399067008", "", LATERAL),
+    ],
+)
+def test_view_code_decides_whatever_its_wording(tmp_path, value, meaning, view):
+    code = Dataset()
+    code.CodeValue, code.CodeMeaning = value, meaning
+    write_dicom_files(tmp_path, *[{"ViewCodeSequence": [code]}] * 2)
+    options = {"assume_view": "lateral" if view == LATERAL else "frontal"}
+    assert import_table(tmp_path, "age", ["", ""])[0][0][2] == view
+    assert import_table(tmp_path, "age", ["", ""], **options)[0][0][2] == view
+
+
+@pytest.mark.parametrize(
+    ("column", "cells"),
+    [("frontal", "110"), ("lateral", "001"), ("view", ["frontal", "frontal", "LL"]), ("Views", ["2", "PA, LAT", "1"])],
+)
+@pytest.mark.parametrize(("view", "codes"), [("frontal", [PA, AP]), ("ap", [AP]), ("lateral", [LATERAL])])
+@pytest.mark.parametrize("has_metadata", [False, True])
+def test_later_source_refines_a_general_view(tmp_path, column, cells, view, codes, has_metadata):
+    write_dicom_files(tmp_path, *({} if has_metadata else {"ViewPosition": name} for name in ("PA", "AP", "LL")))
+    rows = "".join(f"{index}.png;p{index};1;{cell}\n" for index, cell in enumerate(cells))
+    (tmp_path / "images" / "labels.csv").write_text(f"file;patient;mass;{column}\n{rows}")
+    (path := tmp_path / "views.csv").write_text("file,view\n0.png,PA\n1.png,AP\n2.png,LL")
+    report = api.import_data(tmp_path / "images", tmp_path / "data", views=view, metadata_paths=[path] * has_metadata)
+    assert report.source.attributes[:, 2].tolist() == codes
+
+
+@pytest.mark.parametrize(
+    ("name", "cells"),
+    [
+        ("lateral", [0, 1]),
+        ("frontal", [1, 0]),
+        ("projections", ["PA", "LL"]),
+        ("view_positions", ["PA", "LL"]),
+        ("ViewCodeSequence_CodeMeaning", ["postero-anterior", "left lateral"]),
+    ],
+)
+@pytest.mark.parametrize(("view", "labels"), [("frontal", [[0]]), ("lateral", [[1]])])
+def test_assumed_view_never_contradicts_a_stated_one(tmp_path, name, cells, view, labels):
+    assert import_archive(tmp_path, {name: cells}, assume_view=view).source.labels.tolist() == labels
+
+
+def test_views_with_the_split_as_a_suffix_cannot_be_assumed(tmp_path):
+    with pytest.raises(DataError, match=r"view_train .* expected train_view"):
+        import_archive(tmp_path, {"view_train": ["PA", "LL"]}, "train_", assume_view="frontal")
+
+
+def test_placeholder_age_may_have_an_exponent(tmp_path):
+    attributes, report = import_table(tmp_path, "age_months", ["9.99E+02", f"{999:.18e}", f"{-1:.18e}", "9.9E+01"])
+    assert [row[1] for row in attributes] == [UNKNOWN, UNKNOWN, UNKNOWN, 8] and not report.source.notes
+
+
+def test_unit_in_a_name_without_separators_or_in_a_type_is_not_read_as_years(tmp_path):
+    with pytest.raises(DataError, match="--age-unit"):
+        import_table(tmp_path, "AGEATEXAMMONTHS", ["30", "66"], age_column="AGEATEXAMMONTHS")
+    assert import_archive(tmp_path, {"age": np.array([30, 66], "m8[M]")}).source.attributes[:, 1].tolist() == [2, 5]

@@ -61,3 +61,11 @@ def test_unreadable_size_does_not_hide_what_the_file_holds(tmp_path):
     (path := tmp_path / "a.dcm").write_bytes(content)
     with pytest.warns(UserWarning, match="Invalid value"):
         assert read_image_header(path).other_content == "a document (Modality=SR)"
+
+
+def test_truncated_compressed_pixels_do_not_hide_what_the_file_holds(tmp_path):
+    dicom = pydicom.dcmread(io.BytesIO(encode_dicom(PIXELS, Modality="CT")))
+    dicom.compress(uid.RLELossless)
+    dicom.save_as(path := tmp_path / "a.dcm")
+    path.write_bytes(path.read_bytes()[:-500])
+    assert read_image_header(path).modality == "CT"

@@ -20,9 +20,11 @@ _SPELLINGS_BY_UNIT: Final = {
 UNITS_BY_WORD: Final = {word: unit for unit, words in _SPELLINGS_BY_UNIT.items() for word in (unit, *words.split())}
 _MAX_PLAUSIBLE_AGE: Final = 120
 _AGE_PATTERN: Final = re.compile(r"([0-9]{1,7}(?:[.,][0-9]*)?(?:e[-+]?[0-9]{1,2})?) *(?:([^\W\d_]+)\.?(?: old)?)?")
-_HIGHEST_AGE_PATTERN: Final = re.compile(r"(> *89|(>=?|≥) *90|90 *\+)( years)?")  # As de-identified exports write it.
+# As de-identified exports write it.
+_HIGHEST_AGE_PATTERN: Final = re.compile(r"(> *89|(>=?|≥) *90|90 *\+)( years| y)?")
 # Anonymizers write DICOM's Age String 000Y, and statistics programs a negative number or 999.
 _PLACEHOLDER_PATTERN: Final = re.compile(r"000( *y| years)?|00 *y|(-\d+|9{3,})([.,]0*)?( *[^\W\d_]+)?")
+_SCIENTIFIC_NUMBER_PATTERN: Final = re.compile(r"^-?[0-9](?:[.,][0-9]*)?e\+?0?[0-9](?![0-9])")
 _GROUPED_NUMBER_PATTERN: Final = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
 # In a longer name, as "age on day of exam", these need not be the unit.
 _DOUBTFUL_UNIT_PATTERN: Final = re.compile(r".|an|year|month|week|day|hour")
@@ -33,7 +35,8 @@ _FILLER_WORDS: Final = frozenset({"age", "ages", "patient", "in", "of", "old"})
 def parse_age(text: str) -> int | None:
     """Return whole years, UNKNOWN_ATTRIBUTE for a placeholder, or None. DICOM's 057Y and 006M are among the forms."""
     text = unicodedata.normalize("NFKC", text).strip().casefold().replace("\N{MINUS SIGN}", "-")
-    if normalize_name(text) in UNKNOWN_NAMES or _PLACEHOLDER_PATTERN.fullmatch(text):
+    decimal_text = _SCIENTIFIC_NUMBER_PATTERN.sub(lambda match: str(float(match[0].replace(",", "."))), text)
+    if normalize_name(text) in UNKNOWN_NAMES or _PLACEHOLDER_PATTERN.fullmatch(decimal_text):
         return UNKNOWN_ATTRIBUTE
     if _HIGHEST_AGE_PATTERN.fullmatch(text):
         return MAX_AGE
@@ -63,4 +66,6 @@ def find_age_unit(column_name: str) -> str | None:
     is_doubtful = len(words) > 1 and all(map(_DOUBTFUL_UNIT_PATTERN.fullmatch, unit_words))
     if len(units) > 1 or (is_doubtful and units - {"years"}):
         return None
+    if not units and any(unit in name for unit in UNITS_PER_YEAR if unit != "years"):
+        return None  # A name without separators, such as AGEATEXAMMONTHS.
     return units.pop() if units else ""

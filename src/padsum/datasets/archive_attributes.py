@@ -11,7 +11,7 @@ from padsum.datasets.archive_arrays import read_rows
 from padsum.datasets.attribute_columns import find_attribute_columns
 from padsum.datasets.attributes import merge_attributes, read_attribute
 from padsum.datasets.dataset import DataError
-from padsum.datasets.filters import describe_exclusion, is_view_undecided, normalize_view
+from padsum.datasets.filters import choose_view, describe_exclusion, is_view_undecided
 from padsum.datasets.source import SPLIT_INDICES, SourceOptions
 from padsum.formatting import format_names
 
@@ -28,7 +28,7 @@ def read_attribute_arrays(
     cells_by_column = defaultdict[tuple[str, str], list[tuple[int, str]]](list)
     for prefix, count in counts_by_prefix.items():
         names = [key.removeprefix(prefix) for key in keys if key.startswith(prefix)]
-        for column in find_attribute_columns(names, options):
+        for column in find_attribute_columns(names, options, is_table=False):
             indices = [index for index in (column.column_index, column.unit_index) if index is not None]
             used_keys.update(prefix + names[index] for index in indices)
             try:
@@ -42,7 +42,7 @@ def read_attribute_arrays(
                 text = column.get_text(dict(zip(indices, row, strict=True)))
                 cells_by_column[column.attribute, f"The array {column.name}"].append((index, text))
                 if column.attribute == "view":
-                    views[index] = views[index] or normalize_view(text)
+                    views[index] = choose_view([views[index], text])
         start += count
     if unused_keys := [key for key in keys if key not in used_keys]:
         _check_unused_views(path, unused_keys, list(counts_by_prefix), options)
@@ -61,11 +61,11 @@ def filter_views(
     if options.views and not options.assume_view and not any(views):
         raise DataError("--view needs an array named view; if the archive states none, declare it with --assume-view")
     is_usable, problems, exclusion_counts = np.zeros(len(views), bool), [], Counter[str]()
-    for index, view in enumerate(view or options.assume_view or "" for view in views):
+    for index, view in enumerate(choose_view([view, options.assume_view or ""]) for view in views):
         if exclusion := describe_exclusion(view, "", options):
             exclusion_counts[exclusion] += 1
         elif is_view_undecided(view, options):
-            advice = "pass --view frontal" if view else "declare it with --assume-view"
+            advice = "pass --view frontal" if view == "frontal" else "declare it with --assume-view"
             problems.append(f"{get_item_name(index)}: its view is {view or 'unknown'}; {advice}")
         else:
             is_usable[index] = True
@@ -75,7 +75,7 @@ def filter_views(
 
 def _check_unused_views(path: Path, keys: Sequence[str], prefixes: list[str], options: SourceOptions) -> None:
     """An array of views whose prefix is no split's, as `view` beside `train_images`, belongs to unknown examples."""
-    names = [key.partition("_")[2] if key.partition("_")[0].casefold() in SPLIT_INDICES else key for key in keys]
+    names = ["_".join(word for word in key.split("_") if word.casefold() not in SPLIT_INDICES) for key in keys]
     for column in find_attribute_columns(names, options) if options.views else ():
         if column.attribute == "view":
             raise DataError(
@@ -87,4 +87,6 @@ def _check_unused_views(path: Path, keys: Sequence[str], prefixes: list[str], op
 def _read_texts(path: Path, key: str, row_count: int) -> list[str]:
     if (array := read_rows(path, key, row_count)).shape[1] > 1:
         raise DataError(f"{key} in {path} has shape {array.shape}; expected ({row_count},)")
+    if array.dtype.kind == "m":
+        array = array.astype(str)  # This keeps the unit of a timedelta64.
     return [item.decode("latin-1") if isinstance(item, bytes) else str(item) for item in array[:, 0].tolist()]

@@ -10,13 +10,13 @@ from numpy.typing import NDArray
 
 from padsum.datasets.ages import contradicts_zero_age, parse_age
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_AGE, SEX_NAMES, SPECIFIC_VIEW_NAMES, UNKNOWN_ATTRIBUTE
-from padsum.datasets.filters import normalize_view
+from padsum.datasets.filters import normalize_view, refine_view
 from padsum.datasets.names import get_name_key
 from padsum.datasets.policy import UNKNOWN_NAMES
 
 # Unlike UNKNOWN_ATTRIBUTE, these are statements, which no later source replaces. All are stored as unknown.
-_CONTRADICTED, _OTHER, _UNREADABLE, _FRONTAL = -2, -3, -4, -5
-_FRONTAL_CODES: Final = (SPECIFIC_VIEW_NAMES.index("pa"), SPECIFIC_VIEW_NAMES.index("ap"))
+_CONTRADICTED, _OTHER, _UNREADABLE = -2, -3, -4
+_GENERAL_VIEW_CODES: Final = {"frontal": -5, "not_frontal": -6, "not_lateral": -7}
 # Beyond this share of unreadable values, a column has another coding or unit, in which the rest may be misread.
 _MAX_UNREADABLE_SHARE: Final = 0.2
 _MAX_QUOTED_COUNT: Final = 3
@@ -27,8 +27,14 @@ _SEX_CODES: Final = {
     **dict.fromkeys(("o", "other", "x", "d", "divers", "diverse", "intersex", "nonbinary", "nb"), _OTHER),
     **dict.fromkeys(("indeterminate", "undifferentiated", "ambiguous", "transgender"), _OTHER),
 }
-_VIEW_CODES: Final = {"": UNKNOWN_ATTRIBUTE, "frontal": _FRONTAL} | {
+_VIEW_CODES: Final = {"": UNKNOWN_ATTRIBUTE, **_GENERAL_VIEW_CODES} | {
     name: index for index, name in enumerate(SPECIFIC_VIEW_NAMES)
+}
+_REFINEMENTS_BY_CODE: Final = {
+    code: [
+        other_code for name, other_code in (*_VIEW_CODES.items(), ("other", _OTHER)) if refine_view(view, name) == name
+    ]
+    for view, code in _GENERAL_VIEW_CODES.items()
 }
 _EXPECTED_VALUES: Final = {"sex": "F or M", "age": "age in years", "view": "name of a view"}
 
@@ -75,7 +81,7 @@ def read_attribute(
 def _combine_codes(first: int, second: int) -> int:
     """Return what two rows of one column state about an image."""
     for general, specific in ((first, second), (second, first)):
-        if general in (specific, UNKNOWN_ATTRIBUTE) or (general == _FRONTAL and specific in _FRONTAL_CODES):
+        if general in (specific, UNKNOWN_ATTRIBUTE) or specific in _REFINEMENTS_BY_CODE.get(general, ()):
             return specific
     return first if second == _UNREADABLE else second if first == _UNREADABLE else _CONTRADICTED
 
@@ -93,7 +99,10 @@ def merge_attributes(
             is_placeholder = (row == 0) & np.isin(codes, contradicting_ages)
             row[is_placeholder] = _CONTRADICTED
             placeholder_count += int(is_placeholder.sum())
-        np.copyto(row, codes, where=(row == UNKNOWN_ATTRIBUTE) | ((row == _FRONTAL) & np.isin(codes, _FRONTAL_CODES)))
+        is_replaced = row == UNKNOWN_ATTRIBUTE
+        for code, refinements in _REFINEMENTS_BY_CODE.items():
+            is_replaced |= (row == code) & np.isin(codes, refinements)
+        np.copyto(row, codes, where=is_replaced)
     if placeholder_count:
         notes.append(f"{placeholder_count} images have an age of 0 that another source contradicts, so it is unknown.")
     return np.maximum(attributes.T, UNKNOWN_ATTRIBUTE, order="C")

@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import Final
 
 import pydicom
+from pydicom.filereader import read_partial
+from pydicom.tag import BaseTag, Tag
 
 from padsum.datasets.ages import contradicts_zero_age, parse_age
 from padsum.datasets.dataset import UNKNOWN_ATTRIBUTE
@@ -32,11 +34,18 @@ _CAPTURE_PATTERN: Final = re.compile(
     r"SCREEN[ _-]?(SAVE|SHOT|CAPTURE)|(EXAM|PATIENT)[ _-]PROTOCOL"
     r"|DOSE[ _-]?(REPORT|SCREEN(?!ING)|INFO|RECORD|SUMMARY|SHEET)"
 )
-_MAX_LOADED_VALUE_BYTES: Final = 1024  # Of longer values, such as the pixels, only the length is read.
+_PIXEL_DATA_TAGS: Final = tuple(map(Tag, ("PixelData", "FloatPixelData", "DoubleFloatPixelData")))
+# PS3.16 CID 4010, as SNOMED CT codes and their predecessors. The CodeMeaning beside them is free text.
+_VIEWS_BY_CODE: Final = {
+    **dict.fromkeys(("399033003", "R-10202"), "frontal"),
+    **dict.fromkeys(("399348003", "R-10206"), "ap"),
+    **dict.fromkeys(("272479007", "R-10214", "R-40888"), "pa"),
+    **dict.fromkeys(("399067008", "R-102CD", "399173006", "R-10236", "399198007", "R-10232"), "lateral"),
+}
 
 
 def read_dicom_header(path: Path) -> ImageHeader:
-    dicom = pydicom.dcmread(path, defer_size=_MAX_LOADED_VALUE_BYTES)
+    dicom, pixel_data_length = _read_until_pixels(path)
     class_name = getattr(dicom.get("SOPClassUID"), "name", "")
     class_modality = next((modality for name, modality in _MODALITIES_BY_CLASS_NAME.items() if name in class_name), "")
     presentation = get_code(dicom, "PhotometricInterpretation"), get_code(dicom, "PresentationLUTShape")
@@ -49,15 +58,27 @@ def read_dicom_header(path: Path) -> ImageHeader:
         accession_number=get_code(dicom, "AccessionNumber"),
         sex=get_code(dicom, "PatientSex"),
         age=_read_age(dicom),
-        size_conflict=describe_size_conflict(dicom),
+        size_conflict=describe_size_conflict(dicom, pixel_data_length),
     )
+
+
+def _read_until_pixels(path: Path) -> tuple[pydicom.Dataset, int]:
+    """Return the elements before the pixels, and the length that PixelData states, or 0."""
+    lengths: dict[BaseTag, int] = {}
+
+    def is_at_pixels(tag: BaseTag, _: str | None, length: int) -> bool:
+        lengths[tag] = length
+        return tag in _PIXEL_DATA_TAGS
+
+    with path.open("rb") as file:
+        return read_partial(file, is_at_pixels), lengths.get(Tag("PixelData"), 0)
 
 
 def _read_view(dicom: pydicom.Dataset) -> str:
     """Digital radiographs may state their view only as a code (PS3.3 C.8.11.5)."""
     if normalize_view(view := get_code(dicom, "ViewPosition")) or not (items := dicom.get("ViewCodeSequence")):
         return view
-    return get_code(items[0], "CodeMeaning")
+    return _VIEWS_BY_CODE.get(get_code(items[0], "CodeValue")) or get_code(items[0], "CodeMeaning")
 
 
 def _read_age(dicom: pydicom.Dataset) -> str:

@@ -5,7 +5,6 @@ import struct
 from typing import Final
 
 import pydicom
-from pydicom.dataelem import RawDataElement
 from pydicom.encaps import generate_frames
 from pydicom.pixels.utils import get_expected_length
 from pydicom.uid import RLELossless
@@ -18,13 +17,12 @@ _RLE_NO_OPERATION: Final = 128
 _UNDEFINED_LENGTH: Final = 0xFFFF_FFFF  # That of compressed pixel data.
 
 
-def describe_size_conflict(dicom: pydicom.Dataset) -> str:
+def describe_size_conflict(dicom: pydicom.Dataset, pixel_data_length: int) -> str:
     """Return a message if uncompressed pixel data has room for a further row or column. This reads no pixel.
 
     Beside a black border, the excess that a damaged Columns leaves is zeros, so only the user can tell it from padding.
     """
-    element = dicom.get_item("PixelData", keep_deferred=True)
-    if not isinstance(element, RawDataElement) or element.length == _UNDEFINED_LENGTH:
+    if pixel_data_length == _UNDEFINED_LENGTH:
         return ""
     keywords = "Rows", "Columns", "BitsAllocated", "SamplesPerPixel", "NumberOfFrames"
     try:
@@ -36,7 +34,7 @@ def describe_size_conflict(dicom: pydicom.Dataset) -> str:
     if get_code(dicom, "PhotometricInterpretation") == "YBR_FULL_422":
         sample_count = 2  # Two pixels share their color samples.
     pixel_bytes = bit_count * max(sample_count, 1) / 8
-    excess = element.length - math.ceil(rows * columns * pixel_bytes)
+    excess = pixel_data_length - math.ceil(rows * columns * pixel_bytes)
     if excess < max(min(rows, columns) * pixel_bytes, 2):
         return ""
     return f"the DICOM file has {excess} bytes more pixel data than Rows={rows} and Columns={columns} allow"

@@ -19,7 +19,7 @@ from padsum.datasets.filters import (
     describe_exclusion,
     describe_filter_problem,
     describe_header_problem,
-    normalize_view,
+    refine_view,
 )
 from padsum.datasets.image_index import AMBIGUOUS, DirectoryCheck, ImageIndex, StudyIndex, are_directories_compatible
 from padsum.datasets.images import find_images, is_dicom_file, read_image_header
@@ -77,7 +77,11 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         for key, text in row.attribute_cells:
             attribute_cells[key][0].append(index)
             attribute_cells[key][1].append(sys.intern(text))
-        pairs = list(zip(attributes[index], row.attributes, strict=True))
+        known, stated = attributes[index], row.attributes
+        if known.view != stated.view:
+            view = refine_view(known.view, stated.view)
+            known, stated = known._replace(view=view), stated._replace(view=refine_view(stated.view, view))
+        pairs = list(zip(known, stated, strict=True))
         attributes[index] = _Attributes(*(old or new for old, new in pairs))
         for name, (old, new) in zip(_Attributes._fields, pairs, strict=True):
             if old and new and canonicalize_id(old) != canonicalize_id(new):
@@ -129,7 +133,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     other_files: list[tuple[list[int], str]] = []  # The rows of each, and its problem if they have no image.
     for index, path in enumerate(paths):
         header, problem = headers[index], header_problems[index]
-        view = attributes[index].view or normalize_view(header.view) or options.assume_view or ""
+        view = choose_view([attributes[index].view, header.view, options.assume_view or ""])
         header = header._replace(view=view, modality=header.modality or attributes[index].modality)
         row_indices = [row_index for _, indices in readings[index].values() for row_index in indices]
         if not header.other_content:

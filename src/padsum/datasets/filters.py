@@ -1,7 +1,7 @@
 """Selection of images by view and by modality."""
 
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
 from typing import Final
 
 from padsum.datasets.names import normalize_name
@@ -16,6 +16,8 @@ _VIEWS_BY_NAME: Final = {
     **dict.fromkeys(("lateral", "lat", "l", "ll", "rl"), "lateral"),
     **dict.fromkeys(UNKNOWN_NAMES, ""),
 }
+# A 0 in a column `frontal` or `lateral` only rules views out.
+_EXCLUDED_VIEWS: Final = {"not_frontal": {"frontal", "pa", "ap"}, "not_lateral": {"lateral"}}
 _POSTURE_WORDS: Final = {"chest", "erect", "upright", "supine", "horizontal", "portable", "left", "right"}
 _PROJECTION_MODALITIES: Final = {"CR", "DX", "DR", "RG", X_RAY}
 _RADIOGRAPH_MODALITIES: Final = {*_PROJECTION_MODALITIES, "OT", "SC", ""}  # Converted images name no modality.
@@ -29,8 +31,15 @@ def normalize_view(text: str) -> str:
 
 
 def choose_view(texts: Iterable[str]) -> str:
-    """Return the first view that `texts` state, normalized, or ""."""
-    return next(filter(None, map(normalize_view, texts)), "")
+    """Return the first view that `texts` state, normalized and refined by the later ones, or ""."""
+    return reduce(refine_view, map(normalize_view, texts), "")
+
+
+def refine_view(view: str, other_view: str) -> str:
+    """Return the normalized `other_view` if it is a special case of `view`, and otherwise `view`."""
+    if view in _EXCLUDED_VIEWS:
+        return other_view if other_view and other_view not in _EXCLUDED_VIEWS[view] else view
+    return other_view if not view or other_view in expand_views([view]) else view
 
 
 def describe_exclusion(view: str, modality: str, options: SourceOptions) -> str | None:
@@ -81,6 +90,8 @@ def _match_view(view: str, selected_views: Sequence[str]) -> bool | None:
     views, selected = expand_views([view]), expand_views(selected_views)
     if not selected or views <= selected:
         return True
+    if view in _EXCLUDED_VIEWS:
+        return False if selected <= _EXCLUDED_VIEWS[view] else None
     return None if not view or views & selected else False
 
 
