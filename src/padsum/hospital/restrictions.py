@@ -5,6 +5,7 @@ decision on the same subject that is at least as recent. So a copy permits nothi
 """
 
 import logging
+import math
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, Literal
@@ -57,10 +58,19 @@ def date_state(consent: Consent, wall_time: float) -> Consent:
     return replace(consent, decisions=(*consent.decisions, *changes))
 
 
+def _find_last_decisions(consent: Consent) -> dict[str, JobDecision]:
+    """Return them by subject, each with a later `wall_time` than its predecessors, even if the clock was set back."""
+    decisions: dict[str, JobDecision] = {}
+    for item in consent.decisions:
+        min_time = math.nextafter(previous.wall_time, math.inf) if (previous := decisions.get(item.job_id)) else 0.0
+        decisions[item.job_id] = replace(item, wall_time=max(item.wall_time, min_time))
+    return decisions
+
+
 def list_restrictions(consent: Consent) -> tuple[Restriction, ...]:
-    """Releases up to 0.5.0 have dated no state and no pause, so those precede every other decision."""
+    """Releases up to 0.5.0 have dated no state and no pause, so those get the earliest possible time."""
     restrictions = []
-    for subject, decision in {item.job_id: item for item in date_state(consent, 0.0).decisions}.items():
+    for subject, decision in _find_last_decisions(date_state(consent, 0.0)).items():
         if decision.is_approved:
             continue
         if subject == _STATE_SUBJECT and consent.state != "active":
@@ -73,7 +83,7 @@ def list_restrictions(consent: Consent) -> tuple[Restriction, ...]:
 
 def apply_restrictions(consent: Consent, restrictions: Iterable[Restriction]) -> Consent:
     """Return `consent` with those of `restrictions` that are later than all of its decisions on their subject."""
-    times = {item.job_id: item.wall_time for item in sorted(consent.decisions, key=lambda item: item.wall_time)}
+    times = {subject: item.wall_time for subject, item in _find_last_decisions(consent).items()}
     state, decisions, paused_ids = consent.state, list(consent.decisions), dict.fromkeys(consent.paused_job_ids)
     for item in sorted(set(restrictions)):
         if item.subject in times and times[item.subject] >= item.wall_time:
