@@ -28,9 +28,39 @@ class Release(NamedTuple):
     is_in_final_log: bool
 
 
+def find_repeated_uploads(transcript):
+    """Return the (round ID, hospital ID) of each upload that a repeat of the feature statistic permits.
+
+    Its plan has the list and the `site_count` of an earlier closed release, and its integers are those of that release.
+    """
+    updates, closed_rounds = transcript.recording.updates, [item.body for item in transcript.list_entries(RoundClosed)]
+    return {
+        (round_id, hospital_id)
+        for first in closed_rounds
+        if first.plan.site_count
+        for round_id, plan in transcript.plans.items()
+        if round_id > first.round_id and plan.site_count == first.plan.site_count
+        if set(plan.layout.contributor_ids) == set(first.participant_ids)
+        for hospital_id in first.participant_ids
+        if (round_id, hospital_id) in updates and (first.round_id, hospital_id) in updates
+        if np.array_equal(updates[round_id, hospital_id], updates[first.round_id, hospital_id])
+    }
+
+
+def list_new_sums(transcript):
+    """Return the RoundClosed entries, except those that repeat an earlier one's whole list and every integer."""
+    repeated_uploads = find_repeated_uploads(transcript)
+
+    def is_repeat(body):
+        is_whole = set(body.participant_ids) == set(body.plan.layout.contributor_ids)
+        return is_whole and all((body.round_id, key) in repeated_uploads for key in body.participant_ids)
+
+    return [entry for entry in transcript.list_entries(RoundClosed) if not is_repeat(entry.body)]
+
+
 def check_noise(transcript, verdict):
-    updates = transcript.recording.updates
-    counts = Counter(hashlib.sha256(update).digest() for update in updates.values())
+    updates, repeated_uploads = transcript.recording.updates, find_repeated_uploads(transcript)
+    counts = Counter(hashlib.sha256(update).digest() for key, update in updates.items() if key not in repeated_uploads)
     repeat_count = sum(counts.values()) - len(counts)
     verdict.expect("fresh noise", not repeat_count, f"{repeat_count} updates repeat an earlier one")
     for (round_id, hospital_id), update in updates.items():
@@ -43,13 +73,19 @@ def check_noise(transcript, verdict):
 
 
 def check_statistics(transcript, verdict):
-    """No hospital is in two unmasked sums of the feature statistic."""
-    counts = Counter(
-        hospital_id
+    """No hospital is in two different unmasked sums of the feature statistic."""
+    updates = transcript.recording.updates
+
+    def describe_sum(body):
+        uploads = [(body.round_id, key) for key in body.participant_ids]
+        return frozenset((key[1], bytes(updates[key]) if key in updates else key) for key in uploads)
+
+    sums = {
+        describe_sum(entry.body)
         for entry in transcript.list_entries(RoundClosed)
         if entry.body.plan.site_count and transcript.list_messages(Response, entry.body.round_id)
-        for hospital_id in entry.body.participant_ids
-    )
+    }
+    counts = Counter(hospital_id for uploads in sums for hospital_id, _ in uploads)
     repeated_ids = sorted(key for key, count in counts.items() if count > 1)
     verdict.expect("one feature statistic", not repeated_ids, f"hospital_ids={repeated_ids} are in two of them")
 
@@ -58,7 +94,7 @@ def list_releases(transcript, verdict):
     """Return them by hospital ID, in the order of their times."""
     recording, releases = transcript.recording, defaultdict(list)
     final_hashes = {entry.entry_hash for entry in transcript.final_log}
-    for entry in {entry.body.round_id: entry for entry in transcript.list_entries(RoundClosed)}.values():
+    for entry in {entry.body.round_id: entry for entry in list_new_sums(transcript)}.values():
         body = entry.body
         for hospital_id in body.participant_ids:
             update = recording.updates.get((body.round_id, hospital_id), b"")
