@@ -6,14 +6,18 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from padsum.config.site import DECISIONS_FILE_NAME, DECISIONS_MARKER_NAME, Consent
+from padsum.config.site import DECISIONS_FILE_NAME, DECISIONS_MARKER_NAME, SETTINGS_FILE_NAME, Consent
 from padsum.errors import ConfigError
 from padsum.hospital.restrictions import Restriction, decode_restrictions, encode_restrictions, list_copy_paths
 from padsum.hospital.site import Site
+from padsum.learning.feature_statistic.record import StoredUpload
+from padsum.masking.id_sets import pack_ids
+from padsum.masking.policy import Policy
 from padsum.operations import site as commands
 from padsum.operations.transaction import open_transaction
+from padsum.protocol.releases import Release
 from padsum.protocol.restrictions import MAX_RESTRICTION_BYTES
-from tests.support.sites import MODEL
+from tests.support.sites import MODEL, record_decision
 
 JOB = mock.Mock(job_id=MODEL.job_id, approval_code="", settings=MODEL.job, statistic_key=MODEL.statistic_key)
 # The decision, the command that undoes it, and the reason for which the site then sends no statistic.
@@ -96,6 +100,29 @@ def test_log_keeps_a_decision_that_the_bundle_and_the_data_set_have_lost(config,
     assert find_denial(config) == expected_denial
 
 
+@pytest.mark.parametrize("name", DECISIONS)
+def test_old_bundle_forgets_no_decision_after_the_clock_was_set_back(config, name):
+    decide, undo, expected_denial = DECISIONS[name]
+    with mock.patch("time.time", return_value=4e9):
+        decide(config)
+        undo(config)
+    content = (path := config.bundle_directory / DECISIONS_FILE_NAME).read_bytes()
+    decide(config)
+    path.write_bytes(content)
+    assert find_denial(config) == expected_denial
+    undo(config)
+    assert not find_denial(config)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="site.toml has no copy outside the bundle")
+def test_old_bundle_forgets_no_stricter_setting(config):
+    commands.change_settings(config.bundle_directory, require_approval=True)
+    Site(config).consent.store_copies()
+    restore_first_bundle(config)
+    (config.bundle_directory / SETTINGS_FILE_NAME).unlink()
+    assert find_denial(config) == "awaiting approval"
+
+
 def test_site_that_has_left_needs_to_rejoin_also_with_an_old_bundle(config):
     commands.set_state(config, "left")
     restore_first_bundle(config)
@@ -128,6 +155,33 @@ def test_statistic_needs_an_approval_while_the_limits_are_not_accepted(config):
         commands.write_consent(transaction, config.bundle_directory, lambda _: Consent(has_unaccepted_limits=True))
     commands.decide_job(config, "")
     assert find_denial(config) == "the feature statistic is not approved"
+
+
+@pytest.mark.parametrize(
+    "withdraw_upload",
+    [
+        lambda config: record_decision(config, "refused", "earlier"),
+        lambda config: commands.change_settings(config.bundle_directory, datasets={}),
+        lambda config: commands.change_settings(config.bundle_directory, min_cohort_size=13),
+    ],
+    ids=["refused_job", "removed_dataset", "min_cohort_size"],
+)
+def test_later_job_repeats_no_upload_that_the_site_has_withdrawn(config, tmp_path, withdraw_upload):
+    commands.change_settings(config.bundle_directory, datasets={"research": tmp_path / "research"})
+    site, key = Site(config), MODEL.statistic_key
+    release = Release(b"first", 12, Policy(1, 11), b"encoding", 0, pack_ids(range(12)))
+    site.statistics.prepare_upload(key, "earlier")
+    site.statistics.begin_upload(key, release.plan_hash)
+    site.statistics.store_upload(StoredUpload(release, bytes(8), "earlier", "research"))
+    site, release = Site(config), release.close_list(range(12))
+    site.has_dataset = lambda name: name in site.consent.settings.datasets
+    site.statistics.prepare_upload(key, MODEL.job_id)
+    site.statistics.begin_repeat(key, b"second", MODEL.job_id, release)
+    assert not site.find_denial("statistic", MODEL)
+    withdraw_upload(config)
+    assert "no longer permitted" in site.find_denial("statistic", MODEL)
+    assert not site.find_denial("update", MODEL)
+    assert not site.statistics.can_upload(key, release) and site.statistics.get_release(key) is None
 
 
 def test_copy_creates_no_directory_of_a_missing_data_set(config):

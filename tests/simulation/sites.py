@@ -98,6 +98,9 @@ class ObservedContributor(Contributor):
         simulation = machine.simulation
         contribution.noise_secret = simulation.generator.randbytes(32)
         symbols = super().encode(contribution, model, encoding, honest_count, plan_hash)
+        if model.repeated_release and model.is_release(encoding):
+            # Stored integers pass no quantizer.
+            simulation.last_quantization = 1.0, model.build_quantizer(encoding, honest_count).noise_deviation
         simulation.checker.observe_update(self._process, plan_hash, update := symbols.tolist())
         simulation.budgets.observe_update(update, progress.job_id, progress.split, *simulation.last_quantization)
         return symbols

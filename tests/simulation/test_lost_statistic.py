@@ -1,10 +1,14 @@
 """The feature statistic survives the loss of its closed round, and that of every coordinator's copy."""
 
+import itertools
+
 import pytest
+from msgspec.structs import replace
 
 from padsum.coordinator.requests import SetJobStatus
 from padsum.learning.feature_statistic.record import RECORD_NAME
 from padsum.learning.model import load_model
+from tests.simulation.loop import ViolationError
 from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.sites import Administrator
 from tests.simulation.test_sequences import run_until
@@ -82,6 +86,37 @@ def test_job_repeats_the_integers_of_its_lost_round(restarts_hospitals):
     StatisticSimulation().run(run_faults)
 
 
+def test_site_that_has_lost_the_data_set_of_its_upload_repeats_none(monkeypatch):
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        simulation.start_machines(simulation.coordinators)
+        assert not simulation.wait_for_model(1).has_statistic and len(simulation.list_closed_releases()) == 1
+        simulation.is_operator_idle = False
+
+    def rename_dataset(record_release, record, *arguments):
+        record_release(record, *arguments)
+        for key, item in record._contributions.items():
+            record._contributions[key] = replace(item, upload=replace(item.upload, dataset_name="removed"))
+
+    plant_wrappers(monkeypatch, {"learning.feature_statistic.record.StatisticRecord.record_release": rename_dataset})
+    StatisticSimulation().run(run_faults)
+
+
+def test_repeat_with_other_integers_is_found(monkeypatch):
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        simulation.start_machines(simulation.coordinators)
+        simulation.wait_for_model(1)
+        simulation.is_operator_idle = False
+
+    def negate_symbols(begin_repeat, record, *arguments):
+        return -begin_repeat(record, *arguments)
+
+    plant_wrappers(monkeypatch, {"learning.feature_statistic.record.StatisticRecord.begin_repeat": negate_symbols})
+    with pytest.raises(ViolationError, match="budget"):
+        StatisticSimulation().run(run_faults)
+
+
 def test_later_job_repeats_the_round_once_a_listed_site_has_returned():
     def run_faults(simulation):
         simulation.lose_closed_release()
@@ -97,6 +132,42 @@ def test_later_job_repeats_the_round_once_a_listed_site_has_returned():
         assert first == second
 
     StatisticSimulation().run(run_faults)
+
+
+class MissingStatisticError(Exception):
+    """Tells the known issues from every other failure of a run."""
+
+
+def require_statistic_in_second_job(simulation):
+    assert not simulation.wait_for_model(1).has_statistic
+    simulation.is_operator_idle = False
+    if not simulation.wait_for_model(2).has_statistic:
+        raise MissingStatisticError
+
+
+@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a repeat needs every listed site")
+def test_later_job_gets_a_statistic_although_a_listed_site_never_returns():
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        simulation.hospitals[0].stop()
+        simulation.start_machines(simulation.coordinators)
+        require_statistic_in_second_job(simulation)
+
+    StatisticSimulation().run(run_faults)
+
+
+@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a repeat has the stored garbage again")
+def test_later_job_gets_a_statistic_although_one_upload_was_garbage(monkeypatch):
+    call_numbers = itertools.count()
+
+    def spoil_first_release(encode, contributor, contribution, model, encoding, *arguments):
+        symbols = encode(contributor, contribution, model, encoding, *arguments)
+        if model.is_release(encoding) and not next(call_numbers):
+            symbols.fill(127)
+        return symbols
+
+    plant_wrappers(monkeypatch, {"learning.contributor.Contributor.encode": spoil_first_release})
+    StatisticSimulation().run(require_statistic_in_second_job)
 
 
 def test_sites_supply_the_statistic_from_their_models_although_a_listed_one_is_down(monkeypatch):

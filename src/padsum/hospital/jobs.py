@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Collection, Iterable, Mapping
-from functools import partial
 from typing import cast
 
 from padsum.config.nodes import HospitalConfig
@@ -19,11 +18,9 @@ from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_revision, read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
 from padsum.hospital.masked_sender import UNRECORDED_REASON
-from padsum.hospital.model_store import read_statistic
 from padsum.hospital.restrictions import decode_restrictions, encode_restrictions
 from padsum.hospital.site import Site
 from padsum.hospital.training import TrainingExecutor
-from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.readiness import round_duration
@@ -68,10 +65,9 @@ class HospitalJobs:
         self._catalog: DatasetCatalog | None = None
         self._consent_revision: int | None = None
         if site is not None:
-            learning.statistics = StatisticRecord(
-                config.bundle_directory, site.consent.approves_statistic, partial(read_statistic, config.data_directory)
-            )
+            learning.statistics = site.statistics
             site.check_limits = self._check_limits
+            site.has_dataset = lambda name: name in learning.datasets
             learning.budget.record_event = observer.record
             directories = get_dataset_directories(config, site.consent.settings)
             self._catalog = DatasetCatalog(learning, directories, self._handle_change)

@@ -6,6 +6,7 @@ import math
 import threading
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Set
+from functools import partial
 from typing import Literal
 
 import msgspec
@@ -16,11 +17,12 @@ from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
 from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.job_descriptions import describe_model, describe_offer, inherit_signature, read_approval_code
-from padsum.hospital.model_store import ModelStore, read_digests
+from padsum.hospital.model_store import ModelStore, read_digests, read_statistic
 from padsum.hospital.monitoring import serve_monitoring
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
+from padsum.learning.feature_statistic.record import StatisticRecord, StoredUpload
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.protocol.messages import Abstention, JobAccepted, JobOffer
@@ -45,6 +47,14 @@ class Site:
         self.consent = ConsentMonitor(config)
         # Raises JobRefusedError unless the site's current limits, data sets and trainers permit a job.
         self.check_limits: Callable[[JobSpec], object] = lambda _: None
+        # Takes a data set's name. `check_limits` applies the latest settings to it.
+        self.has_dataset: Callable[[str], bool] = lambda _: True
+        self.statistics = StatisticRecord(
+            config.bundle_directory,
+            self.consent.approves_statistic,
+            partial(read_statistic, config.data_directory),
+            self._permits_upload,
+        )
         self._config = config
         stored = read_stored_status(config)
         self.sent = SentRecorder(config.data_directory, config.hospital_id, stored.sent_bytes)
@@ -94,6 +104,9 @@ class Site:
                 self.check_limits(model.job)
             except JobRefusedError as error:
                 return str(error)
+        upload = self.statistics.get_upload(model.statistic_key) if item == "statistic" else None
+        if upload is not None and not self._permits_upload(upload):
+            return "the job, data set or cohort of the feature statistic is no longer permitted"
         return ""
 
     def get_stored_digest(self, job_id: str) -> bytes | None:
@@ -193,6 +206,14 @@ class Site:
         finally:
             self._metrics_port = None
             self._write_status(describe_daemon(), list(map(self._write_model, self._iterate_storable_ids())))
+
+    def _permits_upload(self, upload: StoredUpload) -> bool:
+        """A repeat of the statistic sends the values of an earlier job, so the decisions on that job apply too."""
+        return (
+            not self.consent.excludes_job(upload.job_id)
+            and self.has_dataset(upload.dataset_name)
+            and upload.release.site_count >= self.consent.settings.min_cohort_size
+        )
 
     def _update_job(self, job: SiteJob) -> bool:
         roster_ids, signed_ids = self._trust[1].hospital_ids, job.settings.cohort_ids

@@ -20,6 +20,7 @@ from padsum.learning.admission import JobVerifier, check_model_format, check_neg
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feature_statistic.layout import CenteringLayout
+from padsum.learning.feature_statistic.record import StoredUpload
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import LocalResult, compute_result
@@ -253,7 +254,8 @@ class Contributor:
             release = Release(
                 plan.plan_hash, plan.site_count or 0, plan.policy, round_encoding, column_count, sender_ids
             )
-            self.site.statistics.store_upload(release, symbols)
+            upload = StoredUpload(release, symbols.tobytes(), progress.job_id, progress.job.dataset)
+            self.site.statistics.store_upload(upload)
         return symbols
 
     def describe_release(self, model: GlobalModel) -> tuple[Release | None, bytes]:

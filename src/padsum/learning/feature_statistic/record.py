@@ -29,10 +29,12 @@ logger = logging.getLogger(__name__)
 
 
 class StoredUpload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`symbols` are the noisy int8 values that the site has masked under the plan of `release`."""
+    """`symbols` are the noisy int8 values of `dataset_name` that the site has masked in `job_id`, for `release`."""
 
     release: Release
     symbols: bytes
+    job_id: str
+    dataset_name: str
 
     def __repr__(self) -> str:
         return f"StoredUpload({self.release})"
@@ -61,6 +63,7 @@ class StatisticRecord:
     """Only the `can_` and `get_` methods never wait for the disk. With `bundle_directory=None`, nothing is stored.
 
     `read_statistic` returns the exported statistic with a key from the site's models of a job, or no bytes.
+    `permits_upload` returns whether the site's current decisions allow the job and the data set of a stored upload.
     """
 
     def __init__(
@@ -68,10 +71,12 @@ class StatisticRecord:
         bundle_directory: Path | None = None,
         is_approved: Callable[[str], bool] = lambda _: True,
         read_statistic: Callable[[str, str], bytes] = lambda *_: b"",
+        permits_upload: Callable[[StoredUpload], bool] = lambda _: True,
     ) -> None:
         self._bundle_directory = bundle_directory
         self._is_approved = is_approved
         self._read_statistic = read_statistic
+        self._permits_upload = permits_upload
         self._lock = threading.Lock()
         # By statistic key. All cover only the statistics that this process has prepared.
         self._contributions: dict[str, StatisticContribution] = {}
@@ -102,12 +107,16 @@ class StatisticRecord:
             return False
         if (contribution := self._contributions.get(key)) is None or repeated_release is None:
             return _select_release(contribution) is None
-        return contribution.upload is not UNSET and contribution.upload.release.permits_repeat(repeated_release)
+        return (release := self.get_release(key)) is not None and release.permits_repeat(repeated_release)
 
     def get_release(self, key: str) -> Release | None:
         """Return the one whose upload this site can repeat."""
-        upload = self._contributions[key].upload if key in self._contributions else UNSET
-        return upload.release if upload and key not in self._failed_keys and self._is_approved(key) else None
+        if (upload := self.get_upload(key)) is None or key in self._failed_keys:
+            return None
+        return upload.release if self._is_approved(key) and self._permits_upload(upload) else None
+
+    def get_upload(self, key: str) -> StoredUpload | None:
+        return (self._contributions[key].upload or None) if key in self._contributions else None
 
     def get_statistic(self, key: str) -> bytes:
         """Return the published result of this site's release, or no bytes if its models lack that."""
@@ -121,10 +130,10 @@ class StatisticRecord:
                 self._replace_upload(key, UNSET)
             self._last_plans[key] = plan_hash, None
 
-    def store_upload(self, release: Release, symbols: NDArray[np.int8]) -> None:
+    def store_upload(self, upload: StoredUpload) -> None:
         """Call this after `begin_upload`, and send nothing if it raises."""
         with self._lock:
-            self._replace_upload(self._find_key(release.plan_hash), StoredUpload(release, symbols.tobytes()))
+            self._replace_upload(self._find_key(upload.release.plan_hash), upload)
 
     def begin_repeat(self, key: str, plan_hash: bytes, job_id: str, release: Release) -> NDArray[np.int8]:
         """Like `begin_upload`, and return the integers of this site's upload in `release`."""
