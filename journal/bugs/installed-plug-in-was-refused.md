@@ -4,8 +4,10 @@
 
 **Cause.** [The check of the installation](import-error-revealed-record.md) stopped only at a module in the plug-in's own directories.
 
-**Fix.** It goes on only after padsum, the standard library and packages in `site-packages`. Stopping at those too would hide the usual missing dependency, after `import numpy`.
+**Fix.** It goes on only after padsum, the standard library and the libraries of padsum's extras. Stopping at those too would hide the usual missing dependency, after `import numpy`.
 
-**What remains.** An installed package that extends `sys.path` at its import needs that directory on `PYTHONPATH`, or any other statement before the next import.
+The first fix went on after every package in `site-packages`, and so still refused a site that had installed that module.
+
+**Cost.** In a private job, a module that is missing after any other package shows only at the site, and in the noised failure signal.
 
 **Test.** `test_module_on_the_search_path_may_extend_it`.

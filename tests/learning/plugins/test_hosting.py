@@ -93,11 +93,14 @@ def test_plugin_may_extend_the_search_path_before_an_import(tmp_path, source):
     check_installation(f"{tmp_path}/plugin.py:create")
 
 
-def test_module_on_the_search_path_may_extend_it(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_installed", [False, True], ids=["PYTHONPATH", "site-packages"])
+def test_module_on_the_search_path_may_extend_it(tmp_path, monkeypatch, is_installed):
+    if is_installed:
+        monkeypatch.setattr("site.getusersitepackages", lambda: str(tmp_path / "site"))
     for name in ("site", "plugins"):
         (tmp_path / name).mkdir()
     (tmp_path / "site/site_paths.py").write_text("import sys; sys.path.append('library')")
-    (tmp_path / "plugins/plugin.py").write_text("import site_paths\nimport site_library")
+    (tmp_path / "plugins/plugin.py").write_text("import numpy\nimport site_paths\nimport site_library")
     monkeypatch.syspath_prepend(tmp_path / "site")
     check_installation(f"{tmp_path}/plugins/plugin.py:create")
 

@@ -7,15 +7,21 @@ import ast
 import contextlib
 import importlib
 import importlib.util
-import site
 import sys
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
+from typing import Final
 
 from padsum.formatting import format_missing_extra
 from padsum.learning.job import FLOWER_PREFIX
 from padsum.learning.plugins.loading import get_module_name
 from padsum.learning.trainer import PluginSetupError
+
+# padsum and the libraries of its extras. Any other package may extend `sys.path` when it is imported.
+_LIBRARY_NAMES: Final = sys.stdlib_module_names | {
+    *("padsum", "numpy", "scipy", "PIL", "pydicom", "safetensors"),
+    *("torch", "torchvision", "timm", "transformers", "flwr", "onnx", "onnxruntime"),
+}
 
 
 def check_installation(import_path: str) -> None:
@@ -36,17 +42,10 @@ def check_installation(import_path: str) -> None:
             return  # A package's own code runs before its modules are searched.
         path = Path(str(spec.origin))
     for name in _list_leading_imports(path):
-        if (spec := _find_spec(name, directories)) is None:
+        if _find_spec(name, directories) is None:
             raise PluginSetupError(f"trainer {import_path!r} imports the module {name!r}, which is not installed")
-        if not _is_library(spec):
-            return  # The site's own code may extend `sys.path`.
-
-
-def _is_library(spec: ModuleSpec) -> bool:
-    """Return whether the module is padsum, or from the standard library or an installed package."""
-    if spec.name == "padsum" or spec.name in sys.stdlib_module_names:
-        return True
-    return any(map(Path(spec.origin or "").is_relative_to, (*site.getsitepackages(), site.getusersitepackages())))
+        if name not in _LIBRARY_NAMES:
+            return
 
 
 def _find_spec(name: str, directories: list[Path]) -> ModuleSpec | None:
