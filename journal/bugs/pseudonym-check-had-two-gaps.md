@@ -8,6 +8,6 @@ although damage is a common reason to import again.
 **Fix.** DICOM files under another backbone need a file or a patient in common with the earlier import. That import's features and hashes are read without their checksums, since a damaged row only fails to match.
 A note names a split that cannot be read at all.
 
-**Cost.** Wholly new DICOM patients with a new backbone need another directory, as the error says. Pseudonyms that are dealt out anew from one range still pass then; only a stored digest of the pixels would show them.
+**Cost.** Wholly new DICOM patients with a new backbone need another directory, as the error says. Pseudonyms that are dealt out anew from one range needed [a stored digest of the pixels](permuted-pseudonyms-passed-with-new-backbone.md).
 
 **Tests.** `test_new_pseudonyms_in_dicom_headers_are_refused_with_another_backbone` and `test_new_pseudonyms_are_refused_after_damage_to_the_earlier_import`.

@@ -116,19 +116,46 @@ def test_new_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monk
     assert not collect_hashes(import_images(range(6, 12), "first-")) & hashes
 
 
-def test_new_pseudonyms_in_dicom_headers_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch):
-    def import_images(prefix):
-        for number in range(6):
-            pixels = np.random.default_rng(number).integers(0, 256, (96, 96), np.uint8)
-            (tmp_path / f"{number}.dcm").write_bytes(encode_dicom(pixels, PatientID=f"{prefix}{number}"))
-        return api.import_data(tmp_path, tmp_path / "dataset", stable_patient_ids=bundle).dataset
+def import_dicom_files(directory, bundle, prefix="first-", id_shift=0, **elements):
+    """Export and import the same six images, and return their patients' hashes."""
+    for number in range(6):
+        pixels = np.random.default_rng(number).integers(0, 256, (96, 96), np.uint8)
+        content = encode_dicom(pixels, PatientID=f"{prefix}{(number + id_shift) % 6}", **elements)
+        (directory / f"{number}.dcm").write_bytes(content)
+    (directory / "labels.csv").write_text("file,mass\n" + "".join(f"{index}.dcm,{index % 2}\n" for index in range(6)))
+    return collect_hashes(api.import_data(directory, directory / "dataset", stable_patient_ids=bundle).dataset)
 
-    (tmp_path / "labels.csv").write_text("file,mass\n" + "".join(f"{number}.dcm,{number % 2}\n" for number in range(6)))
-    hashes = collect_hashes(import_images("first-"))
+
+@pytest.mark.parametrize("has_cache", [True, False])
+def test_new_pseudonyms_in_dicom_headers_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch, has_cache):
+    hashes = import_dicom_files(tmp_path, bundle)
     replace_backbone(monkeypatch, "second")
-    with pytest.raises(DataError, match="may not be stable"):
-        import_images("second-")
-    assert collect_hashes(import_images("first-")) == hashes
+    if not has_cache:
+        (tmp_path / "dataset/cache.sqlite").unlink()
+    with pytest.raises(DataError, match="not stable: 6 of the 6 images" if has_cache else "may not be stable"):
+        import_dicom_files(tmp_path, bundle, "second-")
+    assert import_dicom_files(tmp_path, bundle) == hashes
+
+
+@pytest.mark.parametrize(
+    "has_cache",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing links the two imports"),
+        ),
+    ],
+)
+def test_permuted_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch, has_cache):
+    hashes = import_dicom_files(tmp_path, bundle)
+    replace_backbone(monkeypatch, "second")
+    if not has_cache:
+        (tmp_path / "dataset/cache.sqlite").unlink()
+    for _ in range(2):  # The second attempt decodes no image.
+        with pytest.raises(DataError, match="not stable: 6 of the 6 images"):
+            import_dicom_files(tmp_path, bundle, id_shift=1)
+    assert import_dicom_files(tmp_path, bundle, StudyDescription="second export") == hashes
 
 
 @pytest.mark.parametrize("array_name", ["features", "labels", "patient_hashes"])

@@ -20,10 +20,11 @@ _KEY_PREFIX_SIZE: Final = 8
 
 
 class _Row(msgspec.Struct, frozen=True):
-    """Format 4 also had an unkeyed hash of the DICOM PatientID."""
+    """Format 4 also had an unkeyed hash of the DICOM PatientID, and no `pixel_digest`."""
 
     key: bytes
     features: bytes
+    pixel_digest: bytes = b""
 
 
 def _decode_row(key: bytes, content: bytes | None) -> _Row | None:
@@ -92,12 +93,18 @@ class EmbeddingCache:
         return digest in self._read_rows([digest])
 
     def iterate_other_features(self) -> Iterator[tuple[bytes, bytes]]:
-        """Yield the content digest and the features of each intact row of another backbone or preprocessing."""
+        """Yield each digest, of content or pixels, with the features of another backbone or preprocessing."""
         query = "SELECT key, CAST(content AS BLOB) FROM embeddings WHERE key < ? OR key > ?"
         with self._run_transaction() as connection:
             for key, content in connection.execute(query, (self._key_prefix, self._key_prefix + b"\xff" * 32)):
                 if row := _decode_row(key, content):
                     yield key[_KEY_PREFIX_SIZE:], row.features
+                    if row.pixel_digest:
+                        yield row.pixel_digest, row.features
+
+    def read_pixel_digests(self, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+        """Return them by content digest. One is empty unless its file is DICOM."""
+        return {digest: row.pixel_digest for digest, row in self._read_rows(digests).items()}
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
         """Return the concatenated features of `digests`."""
@@ -105,9 +112,9 @@ class EmbeddingCache:
             raise DataError(f"the embedding cache {self._path} was damaged during the import; repeat the command")
         return np.frombuffer(b"".join(rows[digest].features for digest in digests), "<f4")
 
-    def add_features(self, items: Iterable[tuple[bytes, bytes]]) -> None:
-        """Commit items of (content digest, little-endian float32 features)."""
-        rows = (_Row(self._key_prefix + digest, features) for digest, features in items)
+    def add_features(self, items: Iterable[tuple[bytes, bytes, bytes]]) -> None:
+        """Commit items of (content digest, little-endian float32 features, pixel digest)."""
+        rows = (_Row(self._key_prefix + digest, *values) for digest, *values in items)
         with self._run_transaction() as connection:
             connection.executemany(
                 "INSERT OR REPLACE INTO embeddings VALUES (?, ?)",

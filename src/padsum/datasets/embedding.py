@@ -39,6 +39,7 @@ class ReadItem(NamedTuple):
     patient_id: str
     features: bytes | None = None
     image: bytes | None = None
+    pixel_digest: bytes = b""  # That of DecodedImage, if `features` are new.
 
 
 # A string is the reason why the item is unusable.
@@ -106,8 +107,8 @@ class _BatchReader:
         if self._cache and self._cache.has_features(digest):
             return ReadItem(digest, read_patient_id(content) if is_file else "", image=image), None
         backbone = self._get_backbone()
-        pixels, patient_id = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
-        return ReadItem(digest, patient_id, image=image), pixels
+        pixels, patient_id, pixel_digest = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
+        return ReadItem(digest, patient_id, image=image, pixel_digest=pixel_digest), pixels
 
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""

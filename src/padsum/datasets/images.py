@@ -1,5 +1,6 @@
 """Decoding of DICOM, PNG and JPEG files into the grayscale squares that backbones take."""
 
+import hashlib
 import io
 import os
 import zlib
@@ -14,6 +15,7 @@ from PIL import ExifTags, Image, ImageOps, UnidentifiedImageError
 
 from padsum.datasets.jpeg import decode_jpeg
 from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageHeader, check_pixel_count, prepare_pixels
+from padsum.datasets.splits import DIGEST_SIZE
 
 # Part of every cache key: increment it when decoding or resizing changes.
 PREPROCESSING_VERSION: Final = 3
@@ -42,8 +44,11 @@ _DICOM_MAGIC_OFFSET: Final = 128
 
 
 class DecodedImage(NamedTuple):
+    """Only a DICOM file has a `pixel_digest`, which depends neither on its patient ID nor on the requested size."""
+
     pixels: NDArray[np.float32]
     patient_id: str = ""
+    pixel_digest: bytes = b""
 
 
 def find_images(directory: Path, includes_unsupported: bool = False) -> list[str]:
@@ -113,7 +118,8 @@ def decode_image(content: bytes, image_size: int) -> DecodedImage:
         from padsum.datasets.dicom import decode_dicom
 
         pixels, transform, patient_id = decode_dicom(content)
-        return DecodedImage(prepare_pixels(pixels, image_size, transform), patient_id)
+        pixel_digest = hashlib.sha256(pixels.tobytes()).digest()[:DIGEST_SIZE]
+        return DecodedImage(prepare_pixels(pixels, image_size, transform), patient_id, pixel_digest)
     return DecodedImage(prepare_pixels(_decode_png_or_jpeg(content, image_size), image_size))
 
 

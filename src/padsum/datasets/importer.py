@@ -211,12 +211,14 @@ def _record_problems(output_directory: Path, problems: list[str], skip_invalid: 
 
 def _store_results(batches: Iterable[list[ReadResult]], cache: EmbeddingCache) -> Generator[ReadResult, None, None]:
     """Commit new features in groups: a commit rewrites every index page that it touches."""
-    new_items: list[tuple[bytes, bytes]] = []
+    new_items: list[tuple[bytes, bytes, bytes]] = []
     commit_time = get_monotonic_time() + _COMMIT_INTERVAL_S
     try:
         for batch in batches:
             new_items += (
-                (result.digest, result.features) for result in batch if isinstance(result, ReadItem) and result.features
+                (result.digest, result.features, result.pixel_digest)
+                for result in batch
+                if isinstance(result, ReadItem) and result.features
             )
             if len(new_items) >= _COMMIT_ITEM_COUNT or get_monotonic_time() >= commit_time:
                 cache.add_features(new_items)

@@ -117,7 +117,7 @@ def check_stable_ids(
     """Raise DataError if most images that `earlier` has too have another patient ID now. A few may be corrections.
 
     An image is recognized by its features under any backbone in `cache`. That links two backbones by a file's content,
-    which a new ID in a DICOM header changes.
+    which a new ID in a DICOM header changes, or by that file's pixels, unless a release up to 0.5.0 has embedded it.
     """
     hashes_by_features: dict[bytes, set[int]] = {}
     for digest, value in earlier.pairs:
@@ -131,9 +131,10 @@ def check_stable_ids(
     for rows in iterate_row_batches(np.arange(len(content_digests))):
         digests = [digest.tobytes() for digest in content_digests[rows]]
         features = cache.read_features(digests).reshape(len(rows), -1)
+        pixel_digests = cache.read_pixel_digests(digests) if hashes_by_content else {}
         for digest, row, own_hashes in zip(digests, features, patients.hashes[patients.indices[rows]], strict=True):
             values = hashes_by_features.get(compute_feature_digest(row.tobytes())) or hashes_by_content.get(digest)
-            if values:
+            if values := values or hashes_by_content.get(pixel_digests.get(digest, b"")):
                 matches.append(not values.isdisjoint(own_hashes.tolist()))
     if 2 * (changed_count := matches.count(False)) > len(matches):
         raise DataError(
