@@ -121,6 +121,17 @@ async def test_refusal_names_the_current_job_although_its_model_has_no_room(conf
             assert (await read_progress(config, 1)).job.name == "job1"
 
 
+async def test_default_job_is_no_earlier_one_while_the_current_job_has_no_model(config):
+    async with run_site(config, create_job(1)) as site:
+        await asyncio.to_thread(flush_daemon, config)
+        await asyncio.to_thread(change_settings, config.bundle_directory, require_approval=True)
+        replace_job(site, create_job(2))
+        results = await asyncio.to_thread(SiteResults, config)
+        with pytest.raises(PadsumError, match="no model of the current job 'job2'"):
+            await find_job_number(results, None)
+        assert await find_job_number(results, "job1") == 1
+
+
 async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier_job(config):
     async with run_site(config, create_job(1)):
         pass

@@ -47,7 +47,9 @@ async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
 def _select_job(source: ResultSource, jobs: list[JobInfo], reference: str | int | None) -> JobInfo:
     """A hospital also lists the jobs that a recovery has lost, which are never the default."""
     if reference is None and isinstance(source, SiteResults):
-        jobs = [job for job in jobs if job.is_unfinished or job.number == source.current_number] or jobs
+        if not (current_jobs := [job for job in jobs if job.is_unfinished or job.number == source.current_number]):
+            source.check_current_model()
+        jobs = current_jobs or jobs
     return select_job(jobs, reference)
 
 

@@ -81,6 +81,14 @@ class SiteResults:
         """The site's current job, if it has a stored model."""
         return next((number for number, path in self._paths.items() if path == self._current_path), None)
 
+    def check_current_model(self) -> None:
+        """Raise PadsumError if the site has a current job, and no model of it."""
+        if self._current_path is None and (job := self._status.job) is not None:
+            raise PadsumError(
+                f"{self._name} has stored no model of the current job {format_job(job)}; "
+                "`padsum status` gives the cause, and --job selects an earlier job"
+            )
+
     async def list_jobs(self) -> list[JobInfo]:
         jobs = []
         for number, path in self._paths.items():
@@ -107,12 +115,8 @@ class SiteResults:
         if round_id is not None:
             raise ConfigError(_NO_ROUNDS_MESSAGE)
         if (path := self._current_path if job_number is None else self._paths[job_number]) is None:
-            if (job := self._status.job) is None:
-                raise NoJobError(f"{self._name} has received no job")
-            raise PadsumError(
-                f"{self._name} has stored no model of the current job {format_job(job)}; "
-                "`padsum status` gives the cause, and --job selects an earlier job"
-            )
+            self.check_current_model()
+            raise NoJobError(f"{self._name} has received no job")
         content = read_model(path)
         return StoredModel(load_model(content).progress.last_round_id or 0, content)
 
