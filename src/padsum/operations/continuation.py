@@ -3,7 +3,7 @@
 import shlex
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
-from typing import TypeVar
+from typing import Final, TypeVar
 
 from msgspec.structs import replace
 
@@ -18,9 +18,16 @@ from padsum.operations.results import find_job
 
 Result = TypeVar("Result")
 
+_LOST_UPDATE_NOTE: Final = (
+    "The following settings are those in the remaining log. They lack any later `padsum job update`, such as a lower "
+    "privacy.epsilon: add that with --set."
+)
+
 
 async def describe_continuations(client: OperatorClient, directory: Path, jobs: Iterable[JobInfo]) -> str:
-    return "\n".join(filter(None, [await _describe_continuation(client, directory, job) for job in jobs]))
+    """Return the commands for the jobs that a recovery has ended."""
+    texts = list(filter(None, [await _describe_continuation(client, directory, job) for job in jobs]))
+    return "\n".join([_LOST_UPDATE_NOTE, *texts] if texts else [])
 
 
 async def _describe_continuation(client: OperatorClient, directory: Path, job: JobInfo) -> str:
@@ -33,12 +40,16 @@ async def _describe_continuation(client: OperatorClient, directory: Path, job: J
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
     start += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
     start += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
+    settings_text = ""
     if (progress := await fetch_remaining_progress(client, job)) is not None:
+        settings_text = f" and the settings of revision {progress.revision}"
+        if (privacy := progress.job.privacy).enabled:
+            settings_text = f" of epsilon {privacy.epsilon:g}{settings_text}"
         start += [f"--trainer={progress.job.trainer}"] * progress.job.has_plugin
         # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
         start += [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * progress.has_record_level_rounds
     return (
-        f"To continue job {job.number} from its last model, as a new job with a new privacy budget:\n"
+        f"To continue job {job.number} from its last model, as a new job with a new privacy budget{settings_text}:\n"
         f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
     )
 

@@ -122,7 +122,7 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if has_lost_job or plan.ended_jobs:
         lines.append(
             "Privacy: a hospital whose daemon has run since it joined an ended job counts its own uploads. Any other "
-            "one that has joined counts the job's whole budget until it runs `padsum site confirm-ledger`."
+            "one in the cohort may have joined, and counts the job's whole budget until `padsum site confirm-ledger`."
         )
         may_use_statistic = has_lost_job or any(job.statistic_key for job in plan.ended_jobs)
         if may_use_statistic and not any(outcome.has_statistic for outcome in kept.outcomes):
