@@ -184,6 +184,20 @@ def test_tenth_hospital_of_a_rehearsal_joins_a_job_that_has_a_round(load_site):
     assert not late.refresh_ledger("default") and late.ledger.get_lifetime_cost() == 0
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spare bundle finds the same copies")
+def test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set(load_site):
+    model = (log := CostLog()).start_job(JOB)
+    for hospital_id in range(3):
+        start_daemon(load_site("rehearsal", hospital_id), log).reserve_round(model.progress)
+    log.close_round(model)
+    late = start_daemon(load_site("rehearsal", 3), log)
+    try:
+        late.reserve_round(model.progress)
+    except JobRefusedError as error:
+        assert "another hospital ID" in str(error)
+        pytest.fail("the late hospital refuses the job")
+
+
 @pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="each daemon reads the other's admission after its own")
 def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch):
     daemons = first, second = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]
