@@ -1,0 +1,39 @@
+"""A coordinator that `padsum resize-coordinators 3` has retired is no member."""
+
+import pytest
+
+from padsum.config.federation import CoordinatorSpec, Federation
+from padsum.errors import ConfigError
+from padsum.operations import membership, resizing
+from padsum.operations.authority import load_authority
+from padsum.operations.provision import provision_federation
+from tests.operations.test_succession import fresh_sessions, run_command
+from tests.support.known_issues import KnownIssueError, mark_known_issue
+
+__all__ = ["fresh_sessions"]
+
+
+@pytest.fixture
+def directory(tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path)
+    resizing.request_five_coordinators(load_authority(tmp_path), [CoordinatorSpec()] * 2)
+    resizing.request_three_coordinators(load_authority(tmp_path))
+    resizing.retire_coordinators(load_authority(tmp_path))
+    assert len(load_authority(tmp_path).read_roster().roster.coordinators) == 3
+    return tmp_path
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the list has every endpoint of the roster")
+def test_member_list_omits_it(directory):
+    output = run_command("member", "list", directory)
+    assert "coordinator-2 at" in output
+    with mark_known_issue():
+        assert "coordinator-3 at" not in output
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="any name that was ever certified counts as a member")
+def test_replacement_of_its_key_is_refused(directory):
+    with pytest.raises((ConfigError, IndexError)) as error:
+        membership.replace_key(load_authority(directory), "coordinator-3")
+    with mark_known_issue():
+        assert isinstance(error.value, ConfigError)
