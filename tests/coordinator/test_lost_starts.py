@@ -11,11 +11,13 @@ from padsum.coordinator.lost_starts import build_lost_costs
 from padsum.coordinator.monitoring.findings import LeaderFindings
 from padsum.coordinator.monitoring.jobs import add_progress
 from padsum.coordinator.monitoring.verdict import judge_federation
+from padsum.learning.privacy.accounts import JobAccount
 from padsum.operations.recovery import RecoveryPlan, describe_loss
 from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered, RosterChanged
 from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import sign_roster
 from tests.coordinator.test_job_control import list_statuses, report_budgets, set_status, update_job, wait_for_statuses
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.statuses import create_status
 from tests.support.terms import HOSPITAL_COUNT, POLICY, SIGNER, MemoryLog, run_term, start_job
 
@@ -107,6 +109,33 @@ async def test_lost_costs_of_a_queued_job_name_its_cohort_for_the_sites_with_old
         await wait_for_statuses(control, "stopped", "stopped", "queued")
     costs = memory_log.state.privacy_costs.jobs[model.job_id]
     assert [bool(costs.select_site_costs([key]).costs) for key in (11, 12)] == [cluster_version >= 2, False]
+
+
+@pytest.mark.parametrize(
+    "status",
+    [
+        "queued",
+        pytest.param(
+            "running",
+            marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a closed round logs its budget"),
+        ),
+    ],
+)
+async def test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_offered(status):
+    async with run_term(memory_log := MemoryLog(), max_active_jobs=1) as control:
+        models = {"running": await start_job(control), "queued": await start_job(control)}
+    change_roster(memory_log, cluster_version=2)
+    memory_log.apply_body(LogRecovered(1000, is_forced=True))
+    memory_log.apply_body(JobScheduled(models["running"].job_id, "stopped", JobSchedule()))
+    memory_log.witnessed_job_ids = {models["queued"].job_id}
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        await wait_for_statuses(control, "stopped", "stopped")
+
+    costs = memory_log.state.privacy_costs.jobs[models[status].job_id].select_site_costs([0])
+    account = JobAccount().add_logged_costs(costs, has_all_charges=False)
+    assert account.state == "uncertain"
+    with mark_known_issue():
+        assert account.spent_cost == models[status].progress.budget > 0
 
 
 @pytest.mark.parametrize(("reporting_count", "expected_state"), [(0, "lost"), (HOSPITAL_COUNT, "closed")])

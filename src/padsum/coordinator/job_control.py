@@ -253,13 +253,16 @@ class JobControl:
                 f"job {job.name!r} is {job.status}; queued jobs start by themselves, in order, while fewer than "
                 f"rounds.max_active_jobs={self._max_active_count} are running or paused"
             )
-        if job_id not in self.term.leader.state.privacy_costs.jobs and self._may_have_run(job_id):
-            await self.term.commit_change(lost_starts.build_lost_costs(self.term.leader.state, job_id))
+        is_lost = job_id not in self.term.leader.state.privacy_costs.jobs and self._may_have_run(job_id)
+        model = None
         try:
             model = copy_logged_costs(await self._wait_for_model(job_id), self.term.leader.state)
         except PadsumError as error:
             logger.warning("the job becomes %s without its model: %s", status, error, extra={"job_id": job_id})
-        else:
+        if is_lost:
+            budget = 0.0 if model is None else model.progress.budget
+            await self.term.commit_change(lost_starts.build_lost_costs(self.term.leader.state, job_id, budget))
+        if model is not None:
             if status == "running":
                 failures = model.progress.plugin_failures.reset_level()
                 model = model.replace_progress(replace(model.progress, plugin_failures=failures))

@@ -8,7 +8,7 @@ See journal/decisions/queued-jobs-after-recovery.md.
 from collections.abc import Set
 
 from padsum.masking.policy import Policy
-from padsum.protocol.costs import PrivacyCosts
+from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import CostsMigrated, JobState, LogRecovered, LogState
 from padsum.protocol.log_transitions import mark_costs_lost
@@ -75,6 +75,9 @@ def describe_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> s
     )
 
 
-def build_lost_costs(state: LogState, job_id: str) -> CostsMigrated:
-    """Return the entry that precedes the stop of a queued job that may have run."""
-    return CostsMigrated(mark_costs_lost(state, PrivacyCosts().add_job(job_id)))
+def build_lost_costs(state: LogState, job_id: str, budget: float = 0.0) -> CostsMigrated:
+    """Return the entry that precedes the stop of a queued job that may have run.
+
+    `budget` is that of its model, if any remains. A site that returns after the job's eviction gets no offer with it.
+    """
+    return CostsMigrated(mark_costs_lost(state, PrivacyCosts({job_id: JobCosts(budget=budget)})))
