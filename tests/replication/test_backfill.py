@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import tarfile
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.coordinator.monitoring.server_problems import find_coordinator_problems
 from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import RoundSaved
+from padsum.replication import scrubber
 from tests.replication.test_resizing import request_count, wait_for_count
 from tests.support.recovery import build_permit
 from tests.support.statuses import create_status
@@ -204,6 +206,50 @@ async def test_shrinking_waits_for_the_repair_of_an_aggregate_but_not_for_a_lost
     assert all(list_held_rounds(cluster, key)[1] for key in range(3))
     with contextlib.suppress(ExceptionGroup):
         # They may have retired by now.
+        await cluster.stop(3, 4)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+async def test_shrinking_waits_for_the_repair_of_damage_that_no_read_has_found(cluster, monkeypatch):
+    monkeypatch.setattr(scrubber, "scrub_files", AsyncMock())
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    cluster.start()
+    await cluster.assert_no_loss()
+    with prevent_repairs(cluster, (0, 1), monkeypatch):
+        for key in (0, 1):
+            get_aggregate_path(cluster, key, 0).write_bytes(b"damaged")
+        await request_count(cluster, 3)
+
+        def do_only_the_damaged_replicas_wait():
+            statuses = [replica.get_status() for replica in cluster.replicas.values()]
+            assert all(5 in status.replica_counts for status in statuses)
+            has_found_damage = all(get_own_status(cluster, key).damaged_file_count for key in (0, 1))
+            return has_found_damage and any(status.awaited_ids == (0, 1) for status in statuses)
+
+        await wait_until_async(do_only_the_damaged_replicas_wait, "the change awaited replicas 0 and 1")
+
+    await wait_for_count(cluster, 3)
+    assert all(all(list_held_rounds(cluster, key)) for key in range(3))
+    with contextlib.suppress(ExceptionGroup):
+        # They may have retired by now.
+        await cluster.stop(3, 4)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+async def test_shrinking_completes_with_a_disk_that_is_replaced_meanwhile(cluster):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await cluster.stop(0)
+    await request_count(cluster, 3)
+    cluster.wipe_disk(0)
+
+    cluster.start(0)
+
+    await wait_for_count(cluster, 3)
+    assert all(list_held_rounds(cluster, 0))
+    with contextlib.suppress(ExceptionGroup):
         await cluster.stop(3, 4)
 
 

@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from padsum.clock import get_monotonic_time
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator.maintenance_requests import HandOverLeadership, RestartCoordinator
 from padsum.operations import maintenance
@@ -177,18 +178,33 @@ async def test_etcd_leader_that_stays_behind_a_slow_link_is_replaced(cluster, sh
     await cluster.assert_no_loss()
 
 
-async def test_requested_restart_waits_until_a_voter_that_has_just_failed_is_excluded(cluster):
+@pytest.mark.parametrize("has_late_heartbeats", [False, True])
+async def test_requested_restart_waits_until_a_voter_that_has_just_failed_is_excluded(cluster, has_late_heartbeats):
     """Otherwise the remaining two could not prove their log complete."""
+
+    def receive_late_heartbeats():
+        peers = replica._peers
+        peers.handle_tick(get_monotonic_time(), 0.0)
+        for key, heartbeat in list(peers.heartbeats.items()):
+            peers.receive_heartbeat(key, heartbeat)
+        replica._advance_machine()
+
+    async def stop_leader():
+        await cluster.stop(leader_id)
+        if has_late_heartbeats:
+            asyncio.get_running_loop().call_soon(receive_late_heartbeats)
+
     await cluster.wait_until_healthy()
     leader_id, restarted_id, _ = await cluster.save_rounds(1)
     replica = cluster.replicas[restarted_id]
-    replica.drain = lambda: cluster.stop(leader_id)
+    replica.drain = stop_leader
 
     await replica.handle_operator_request(RestartCoordinator())
 
     with pytest.raises(BaseExceptionGroup) as group:
         await cluster._tasks.pop(restarted_id)
     assert group.value.subgroup(RestartRequestedError)
+    assert replica._store.snapshots[0].excluded_ids == (leader_id,)
     cluster.start(restarted_id)
     await cluster.assert_no_loss()
 

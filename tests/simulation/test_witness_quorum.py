@@ -83,3 +83,27 @@ def test_rounds_resume_with_the_last_witness_or_when_the_operator_accepts_the_lo
         assert find_leader(simulation).coordinator.replica.get_unverified_reason() is None
 
     create_disks().run(run_faults)
+
+
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
+def test_new_generation_awaits_the_hospitals_only_after_a_restart_of_a_majority(restart_count):
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        assert len(coordinators) == 3
+        for machine in simulation.hospitals[QUORUM_SIZE - 1 :]:
+            machine.stop()
+        generation_number = find_leader(simulation).replica_machine.view.own.generation_number
+        for machine in coordinators[restart_count:]:
+            machine.etcd.kill()
+        for machine in coordinators[:restart_count]:
+            machine.stop()
+        disks.start_machines(coordinators[:restart_count], 15)
+
+        assert find_leader(simulation).replica_machine.view.own.generation_number > generation_number
+        if restart_count == 2:
+            require_wait(disks)
+        else:
+            saved_count = count_saved_rounds(simulation)
+            run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count)
+
+    create_disks().run(run_faults)

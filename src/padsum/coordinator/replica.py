@@ -465,12 +465,12 @@ class RoundReplica(Replica[Entry, LogState]):
         term.is_handing_over = term.is_drained = False
 
     def _has_heard_all_voters(self, since: float) -> bool:
-        """Return whether there is a leader, and each other voter has reported as a member from `since` on."""
+        """Return whether there is a leader, and each other voter has answered as a member from `since` on."""
         own, peers = self._machine.view.own, self._peers
         heard_ids = {
             peer.replica_id
             for peer in peers.get_live_peers()
-            if peer.heard_at >= since and peers.heartbeats[peer.replica_id].report.generation == own.generation
+            if peer.confirmed_at >= since and peers.heartbeats[peer.replica_id].report.generation == own.generation
         }
         voter_ids = self._machine.view.replica_ids - {own.replica_id, *own.local.excluded_id_sets[0]}
         return own.generation is None or (own.leader_id is not None and heard_ids >= voter_ids)

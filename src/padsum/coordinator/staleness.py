@@ -2,13 +2,13 @@
 
 Coordinators that all start from snapshots or empty disks see the same as after a power failure or at their first
 start. So each generation's log is unverified until a quorum of hospitals has compared it with their entries, unless
-an operator has accepted it, or has forced that generation.
+an operator has accepted it, or has forced that generation, or a majority of its members has run since a log passed.
 """
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.witnesses import Witnesses
 from padsum.replication.machine.context import View
-from padsum.replication.messages import Generation
+from padsum.replication.messages import Generation, Incarnation
 
 
 class StalenessCheck:
@@ -16,22 +16,31 @@ class StalenessCheck:
         self._witnesses = witnesses
         self._generation: Generation | None = None
         self._verified_generation: Generation | None = None
+        # This replica's incarnation when a log last passed, and the number of that log's generation.
+        self._last_pass: tuple[Incarnation, int] | None = None
         # Hospitals may have seen another log after an earlier statement.
         self._min_answered_at = get_monotonic_time()
 
     @property
     def verified_number(self) -> int:
-        """The number of the generation of the last call of `is_pending` if its log has passed, or 0."""
-        return 0 if self._verified_generation is None else self._verified_generation.number
+        """As of the last call of `is_pending`: the last generation whose log has passed in this incarnation, or 0."""
+        return 0 if self._last_pass is None else self._last_pass[1]
 
     def is_pending(self, view: View) -> bool:
         """Return whether the log of this replica's generation has not passed yet."""
         generation = view.own.generation
         if self._generation not in (None, generation):
             self._min_answered_at, self._verified_generation = get_monotonic_time(), None
+        if self._last_pass is not None:
+            incarnation, number = self._last_pass
+            # A generation of old disks can repeat a number.
+            if incarnation != view.own.incarnation or (generation is not None and generation.number <= number):
+                self._last_pass = None
         self._generation = generation
         if generation is not None and self._verified_generation is None and self._has_passed(view, generation):
             self._verified_generation = generation
+        if self._verified_generation is not None:
+            self._last_pass = view.own.incarnation, self._verified_generation.number
         return generation != self._verified_generation
 
     def accept_log(self) -> None:
@@ -39,10 +48,18 @@ class StalenessCheck:
         self._verified_generation = self._generation
 
     def _has_passed(self, view: View, generation: Generation) -> bool:
-        numbers = {item.local.lineage.verified_generation for item in view.reports if item.generation == generation}
+        reports = [item for item in view.reports if item.generation == generation]
+        numbers = {item.local.lineage.verified_generation for item in reports}
+        # Each commit is on one disk of a majority. These have had a current log, and no other disk since.
+        continuous = [
+            item
+            for item in reports
+            if item.local.lineage.verified_generation and item.incarnation in generation.members
+        ]
         return (
             generation.basis == "forced"
             or generation.number in numbers
+            or view.quorum.is_reached_by(continuous)
             or self._witnesses.has_quorum(self._min_answered_at)
         )
 

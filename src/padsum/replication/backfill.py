@@ -12,8 +12,15 @@ from functools import partial
 
 from padsum.errors import PadsumError
 from padsum.formatting import format_ids
+from padsum.replication import scrubber
 from padsum.replication.blobs import has_digest
-from padsum.replication.errors import BlobUnavailableError, DiskReadError, IncompleteCopyError, ReplicationError
+from padsum.replication.errors import (
+    BlobUnavailableError,
+    DiskReadError,
+    IncompleteCopyError,
+    ReplicationError,
+    StoreReadError,
+)
 from padsum.replication.messages import MAX_FETCHED_RECORD_COUNT, FetchBlob, FetchBlobs
 from padsum.replication.peers import PeerSet
 from padsum.replication.records import ChainedEntry, LogPosition
@@ -27,10 +34,19 @@ logger = logging.getLogger(__name__)
 
 
 class Backfill:
-    """`get_replica_ids` returns the replicas of the newest log."""
+    """`get_replica_ids` returns the replicas of the newest log, and `is_shrinking` whether others are to leave."""
 
-    def __init__(self, store: AnyStore, peers: PeerSet, get_replica_ids: Callable[[], frozenset[int]]) -> None:
+    def __init__(
+        self,
+        store: AnyStore,
+        peers: PeerSet,
+        get_replica_ids: Callable[[], frozenset[int]],
+        is_shrinking: Callable[[], bool],
+    ) -> None:
         self._store, self._peers, self._get_replica_ids = store, peers, get_replica_ids
+        self._is_shrinking = is_shrinking
+        # During a shrinking, the files of the entries from this index on have been read. None stands for no entry.
+        self._first_verified_index: int | None = None
         # The blob at which a copy has stopped, and why.
         self._awaited: tuple[ChainedEntry, bytes] | None = None
         self._wait_reason = ""
@@ -48,10 +64,40 @@ class Backfill:
         return self._awaited is not None or bool(self._store.deferred_indexes)
 
     def count_incomplete_entries(self) -> int:
-        """Count the entries with a blob that this replica lacks, and that another one may have."""
+        """Count the entries with a blob that this replica lacks, and that another one may have.
+
+        During a shrinking, each file that has not been read since counts too, because the leaving disks are deleted.
+        """
         entries = [*self._list_repairable_blobs().values(), *(self._awaited or ())[:1]]
         deferred = self._store.deferred_indexes
-        return len(deferred) + len({entry.index for entry in entries if entry.index not in deferred})
+        count = len(deferred) + len({entry.index for entry in entries if entry.index not in deferred})
+        if not self._is_shrinking():
+            return count
+        unverified_count = (self._first_verified_index or self._store.head_state.index + 1) - 1
+        return max(count, unverified_count, len(self._store.unreadable_files))
+
+    async def verify_before_shrinking(self, wait_until: Callable[[Callable[[], bool]], Awaitable[None]]) -> None:
+        """Read all files once per shrinking. The scrubber's last pass may be hours old."""
+        while True:
+            self._first_verified_index = None
+            await wait_until(self._is_shrinking)
+            first_indexes = list(reversed(scrubber.list_segments(self._store)))
+            while first_indexes and self._is_shrinking():
+                if first_indexes[-1] > self._store.head_state.index or await self._verify_segment(first_indexes[-1]):
+                    self._first_verified_index = first_indexes.pop()
+                else:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+            # An empty log has no segment. Later entries are verified when they are stored.
+            self._first_verified_index = None if first_indexes else 1
+            await wait_until(lambda: not self._is_shrinking())
+
+    async def _verify_segment(self, first_index: int) -> bool:
+        """Return whether the segment was readable, and so has named all its blobs."""
+        with contextlib.suppress(StoreReadError):
+            async for size_bytes in scrubber.iterate_verified_blobs(self._store, first_index):
+                await asyncio.sleep(size_bytes / scrubber.PEAK_BYTES_PER_S)
+            return True
+        return False
 
     async def prepare_vote(self) -> None:
         """Raise while blobs of this replica's own log are deferred. Otherwise only delay the repetition of a copy."""

@@ -75,7 +75,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._reader = HedgedReader(self._store, self._peers)
         self._stager = BlobStager(self._store, self._peers, self._advance_machine)
-        self._backfill = Backfill(self._store, self._peers, lambda: self._machine.view.replica_ids)
+        self._backfill = Backfill(self._store, self._peers, lambda: self._machine.view.replica_ids, self._is_shrinking)
         self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
@@ -218,6 +218,11 @@ class Driver(ABC, Generic[EntryT, StateT]):
             self._poll_machine()
             return
         self._broadcast_changes()
+
+    def _is_shrinking(self) -> bool:
+        """Return whether this replica is to stay in a change to fewer replicas, which is not yet committed."""
+        count = min(self._get_target_count(), self._peers.coordinators.count)
+        return self._config.coordinator_id < count < max(self._get_replica_counts(self._store.state))
 
     def _list_incomplete_ids(self) -> frozenset[int]:
         """Return the replicas that lack a blob which another one may have."""

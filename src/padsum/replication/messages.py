@@ -94,7 +94,7 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # It cannot continue from the log for another reason, which a forced recovery removes. Within a generation that is
     # a reason of the application. Outside one, it lacks blobs that it must copy before it votes.
     is_blocked: bool = False
-    # The generation whose log the application takes for the current one, or 0.
+    # The last generation whose log the application has taken for the current one in this incarnation, or 0.
     verified_generation: int = 0
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -56,6 +57,8 @@ class Peer:
         self.clients = [create_client() for _ in range(6)]
         self.control, self.transfer, self.staging, self.queries, *self.probes = self.clients
         self.heard_at = get_monotonic_time()
+        # The start of the last heartbeat call that it has answered. Unlike `heard_at`, this proves that it ran then.
+        self.confirmed_at = -math.inf
         self.is_suspected = False
         self.suspect_timeout_s = MIN_FAILURE_TIMEOUT_S
         # (time, duration) of the recent heartbeats, and the last time at which the peer counted as failed.
@@ -340,6 +343,7 @@ class PeerSet:
                     round_trip_s = self._get_listening_time() - self._total_stall_s - listened_at
                     peer.round_trips.append((get_monotonic_time(), round_trip_s))
                 replied_at, peer.unanswered_count, peer.refusal_count = get_monotonic_time(), 0, 0
+                peer.confirmed_at = started_at
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)

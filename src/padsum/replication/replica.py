@@ -115,6 +115,7 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(
                         self._backfill.run(partial(scrubber.correct_headers, store, self._handle_replaced_log))
                     )
+                    tasks.create_task(self._backfill.verify_before_shrinking(self._polled.wait_until))
                     tasks.create_task(run_pruning(store, self._peers))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s

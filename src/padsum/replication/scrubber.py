@@ -38,21 +38,27 @@ async def _read_segment_end(store: AnyStore, first_index: int) -> tuple[int, byt
 
 async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int]:
     """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
+    with contextlib.suppress(StoreReadError):
+        async for size_bytes in iterate_verified_blobs(store, first_index):
+            yield size_bytes
+
+
+async def iterate_verified_blobs(store: AnyStore, first_index: int) -> AsyncIterator[int]:
+    """Like `verify_segment`, but raise StoreReadError if the segment itself is damaged or unreadable."""
 
     def verify_files(last_index: int, last_hash: bytes, has_successor: bool) -> bool:
         """Return whether the next segment starts with a wrong state."""
         end = store.segments.verify_segment(first_index, last_index, last_hash)
         return has_successor and last_index % store.segments.entry_count == 0 and store.segments.is_header_wrong(end)
 
-    with contextlib.suppress(StoreReadError):
-        last_index, last_hash = await _read_segment_end(store, first_index)
-        if await store.run_read(partial(verify_files, last_index, last_hash, last_index < store.head_state.index)):
-            store.has_wrong_header = True
-        async for entry in store.iterate_entries(first_index, last_index + 1):
-            for digest in store.get_needed_digests(entry):
-                with contextlib.suppress(DiskReadError):
-                    if (size_bytes := await store.verify_blob(entry, digest)) is not None:
-                        yield size_bytes
+    last_index, last_hash = await _read_segment_end(store, first_index)
+    if await store.run_read(partial(verify_files, last_index, last_hash, last_index < store.head_state.index)):
+        store.has_wrong_header = True
+    async for entry in store.iterate_entries(first_index, last_index + 1):
+        for digest in store.get_needed_digests(entry):
+            with contextlib.suppress(DiskReadError):
+                if (size_bytes := await store.verify_blob(entry, digest)) is not None:
+                    yield size_bytes
 
 
 def list_segments(store: AnyStore) -> range:

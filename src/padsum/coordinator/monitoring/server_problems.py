@@ -71,7 +71,8 @@ def find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
             detail = "Check its firewall, and its address in `padsum member list`."
             yield Problem("warning", "coordinator_dial", summary, detail, name)
         if replica.deferred_entry_count:
-            summary = f"{name} is still copying the aggregates of {replica.deferred_entry_count:,} old log entries"
+            count = replica.deferred_entry_count
+            summary = f"{name} is still copying or verifying the aggregates of {count:,} old log entries"
             detail = "Replace no other coordinator's disk or machine until it has finished."
             yield Problem("warning", "coordinator_history", summary, detail, name)
         if replica.damaged_file_count:
