@@ -44,3 +44,12 @@ A variance for the spread within a bin gave 0.876, and four more thresholds near
 The old grid ended at 15, so larger logits had no measured quantile; the new one reaches 2,200. Two calibration rounds, a coarse and a fine one, would need no fixed grid, but change the schedule and the proof.
 
 Hospitals measure the test round at these thresholds, so a job of model format 6 keeps the old rule, and its report says so.
+
+The first wide grid, 1.5 sinh(3p + 5p^9), had one step from 10.3 to 14, and [a threshold in it flagged nearly every image](../bugs/sensitive-threshold-flagged-everything.md). These are the specificities for normal scores
+with an AUC of 0.856, where a sensitivity of exactly 0.9 has 0.59, as means of 30 sums with the default noise:
+
+| Grid | Logits near 0 | -7 | -12 | A spread of 50 |
+|---|---|---|---|---|
+| The first | 0.44 | 0.27 | 0.03 | 0.33 |
+| 47 points of the old formula, 4 near 0, and 10 beyond 15 | 0.45 | 0.39 | 0.28 | 0.33 |
+| **Listed, with steps of at most 1.6 up to 14** | 0.44 | 0.39 | 0.30 | 0.36 |

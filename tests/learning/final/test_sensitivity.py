@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from benchmarks.report_coverage import compute_true_values
 from padsum.learning.balancing import build_final_values
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.final.federated import compute_federated_metrics
-from padsum.learning.final.fitting import fit_calibration
+from padsum.learning.final.fitting import choose_test_thresholds, fit_calibration
+from padsum.learning.final.smoothing import compute_covariance_root
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum, get_calibration_thresholds
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
@@ -54,6 +56,63 @@ def test_sensitive_threshold_mostly_reaches_its_target_under_the_default_noise(n
     sensitivities = np.array([np.mean(logits[labels == 1] >= item.thresholds[1]) for item in calibrations])
     assert 0.9 <= sensitivities.mean() <= 0.96
     assert np.mean(sensitivities >= 0.9) >= 0.7
+
+
+@pytest.mark.parametrize(("offset", "min_specificity"), [(-7, 0.5), (-12, 0.3), (12, 0.3)])
+def test_sensitive_threshold_of_shifted_logits_does_not_flag_every_image(offset, min_specificity):
+    logits, labels = draw_logits("normal")
+    (calibration,) = calibrate_logits(logits + offset, labels, 0.0)
+    is_flagged = logits + offset >= calibration.thresholds[1]
+    assert np.mean(is_flagged[labels == 1]) >= 0.9 and np.mean(~is_flagged[labels == 0]) >= min_specificity
+
+
+def draw_tied_logits():
+    """As from a module that ends in a ReLU: 23% of the positives and 77% of the negatives have a logit of 0."""
+    logits, labels = draw_logits("normal")
+    return np.maximum(logits - 0.75, 0), labels
+
+
+def test_sensitive_threshold_includes_positives_that_tie_at_zero():
+    logits, labels = draw_tied_logits()
+    (calibration,) = calibrate_logits(logits, labels, 0.0)
+    assert np.mean(logits[labels == 1] >= calibration.thresholds[1]) >= 0.9
+
+
+class IntervalMissedError(Exception):
+    """The interval lies above the exact value."""
+
+
+@pytest.mark.xfail(strict=True, raises=IntervalMissedError, reason="the smooth curves follow neither jumps nor tails")
+@pytest.mark.parametrize("has_ties", [True, False], ids=["ties", "heavy_tails"])
+def test_auprc_interval_holds_for_scores_with_ties_or_heavy_tails(has_ties):
+    logits, labels = draw_tied_logits()
+    generator = np.random.default_rng(0)
+    logits = logits if has_ties else generator.standard_cauchy(labels.shape) + 3 * labels
+
+    def draw_sum(thresholds):
+        values = generator.normal(40 * build_final_values(logits, labels, np.ones(ROW_COUNT), 3.3, thresholds), 1)
+        return FinalSum(1, 40, values.astype("<f4").tobytes(), 1.0, model_format=7)
+
+    validation = draw_sum(get_calibration_thresholds(7)[None])
+    final = FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation)))
+    estimate = compute_federated_metrics(final, [0.2])[0].estimates["auprc"]
+    expected = compute_true_values(logits[:, 0], labels[:, 0], fit_calibration(final)[0], 0.2)["auprc"]
+    if estimate is not None and estimate.low > expected:
+        raise IntervalMissedError
+    assert estimate is None or expected <= estimate.high
+
+
+def test_covariance_root_exists_for_a_fit_that_is_a_step():
+    jacobian = np.vstack([1e9 * np.random.default_rng(0).standard_normal((3, 30)), np.eye(30)])
+    whitened = jacobian @ compute_covariance_root(jacobian)
+    assert whitened.T @ whitened == pytest.approx(np.eye(30), abs=1e-4)
+
+
+def test_job_of_format_6_keeps_the_thresholds_of_0_5_0():
+    logits, labels = draw_logits("subtle")
+    values = 40 * build_final_values(logits, labels, np.ones(ROW_COUNT), 3.3, get_calibration_thresholds(6)[None])
+    (calibration,) = fit_calibration(FinalEvaluation(1, 1, FinalSum(1, 40, values.astype("<f4").tobytes(), 1.35)))
+    assert calibration.thresholds == pytest.approx((-1.1167, -1.8021), abs=1e-3)
 
 
 def test_logits_below_the_measured_range_get_no_calibration():

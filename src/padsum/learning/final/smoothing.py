@@ -60,7 +60,7 @@ class SmoothCurves:
 
         fit = optimize.least_squares(compute_residuals, np.zeros(2 * len(_PRIOR_MEANS) + len(_WARP_CENTERS) + 1))
         self._parameters, self._probits = fit.x, self._compute_probits(fit.x)
-        self._covariance_root = np.linalg.cholesky(np.linalg.inv(fit.jac.T @ fit.jac))
+        self._covariance_root = compute_covariance_root(fit.jac)
 
     def get_mode(self) -> Values:
         return _build_curves(self._probits)
@@ -80,6 +80,12 @@ class SmoothCurves:
         rows = _PRIOR_MEANS + self._prior_deviations * class_parameters.reshape(2, -1)
         positions = self._positions + warp_parameters @ self._warps
         return np.asarray(rows[:, :1] + np.exp(rows[:, 1:2]) * positions + rows[:, 2:] @ self._bumps)
+
+
+def compute_covariance_root(jacobian: Values) -> Values:
+    """Return Cholesky's factor of the inverse of J'J. Forming J'J would lose the prior beside a steep curve."""
+    triangle = np.linalg.qr(jacobian[:, ::-1], mode="r")
+    return np.asarray(np.linalg.inv(triangle * np.sign(np.diag(triangle))[:, None])[::-1, ::-1], np.float64)
 
 
 def _build_curves(probits: Values) -> Values:
