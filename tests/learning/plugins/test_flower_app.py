@@ -2,6 +2,7 @@
 
 from contextlib import closing
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -15,9 +16,10 @@ from padsum.learning.trainer import Examples, PredictionUnsupportedError, Traine
 pytest.importorskip("flwr")
 
 from flwr.client import ClientApp
-from flwr.common import ArrayRecord, Error, Message, RecordDict
+from flwr.common import ArrayRecord, ConfigRecord, Error, Message, RecordDict
 
 from padsum.learning.plugins.flower import create_flower_trainer
+from padsum.learning.plugins.flower_app import TrainInstruction
 from padsum.learning.plugins.flower_server import _replace_server_runtime
 
 EXAMPLES = Examples(np.float32([[1, 2], [0, -1]]), np.int8([[1], [0]]))
@@ -270,6 +272,10 @@ LOOP_SERVER = (
 )
 
 
+class ScheduleIgnoredError(Exception):
+    """Every round has had the first configuration."""
+
+
 def list_configurations(directory, server, round_numbers):
     with closing(IsolatedTrainer(write_project(directory, CONFIG_CLIENT, server), CONTEXT, 120)) as trainer:
         rows = []
@@ -305,6 +311,57 @@ def test_app_gets_the_configurations_that_flowers_own_loop_sends(tmp_path):
         server["main"](Grid(), None)
     assert actual == expected
     assert actual[-1] == [0.5, 27, 9, 9, 8]
+
+
+WRAPPED_SERVER = SCHEDULING_SERVER.replace("import FedAvg", "import *").replace(
+    "Scheduled().start", "DifferentialPrivacyServerSideFixedClipping(Scheduled(), 0.1, 1.0, 12).start"
+)
+MIXIN_SERVER = (
+    SCHEDULING_SERVER.replace("class Scheduled(FedAvg)", "class Mixin")
+    .replace(
+        "        if server_round", '        config = ConfigRecord({"lr": config["lr"] / 2})\n        if server_round'
+    )
+    .replace("@app.main", "class Scheduled(Mixin, FedAvg): ...\n@app.main")
+)
+
+
+@pytest.mark.parametrize(
+    ("server", "expected"),
+    [
+        (WRAPPED_SERVER, [[4, 6, 2, 2, 1], [2, 15, 5, 5, 4]]),
+        (MIXIN_SERVER, [[2, 6, 2, 2, 1], [4, 15, 5, 5, 4]]),
+        (SCHEDULING_SERVER.replace("server_round - 1", "server_round // 3"), [[4, 6, 2, 2, 0], [2, 15, 5, 5, 1]]),
+    ],
+    ids=["wrapper", "mixin", "repeated_number"],
+)
+def test_schedule_applies_once_in_each_round(tmp_path, server, expected):
+    pytest.importorskip("flwr.serverapp.strategy")
+    assert list_configurations(tmp_path, server, [2, 5]) == expected
+
+
+def test_later_round_has_only_its_own_configuration_records():
+    message = mock.Mock(content=RecordDict({"later": ConfigRecord({"lr": 1.0})}))
+    strategy_call = mock.Mock(configure_later_round=lambda _: message, given_values={})
+    instruction = TrainInstruction({}, configs={"first": {"reset": True}}, strategy_call=strategy_call)
+    assert [instruction.build_configs(number) for number in (1, 2)] == [
+        {"first": {"reset": True}},
+        {"later": {"lr": 1}},
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=ScheduleIgnoredError, reason="the ServerApp runs only up to its first message")
+def test_schedule_in_the_servers_own_loop_applies(tmp_path):
+    pytest.importorskip("flwr.serverapp.strategy")
+    server = SCHEDULING_SERVER.partition("    Scheduled().start")[0] + (
+        "    for number in range(1, 9):\n"
+        '        config, arrays = ConfigRecord({"lr": 12.0 / number}), ArrayRecord([np.zeros(5)])\n'
+        '        config.update({"epoch": 0, "server_round": number, "current_round": number})\n'
+        "        grid.send_and_receive(FedAvg().configure_train(number, arrays, config, grid))\n"
+    )
+    rates = [row[0] for row in list_configurations(tmp_path, server, [1, 3])]
+    if rates == [12, 12]:
+        raise ScheduleIgnoredError
+    assert rates == [12, 4]
 
 
 def test_strategy_that_needs_replies_keeps_its_first_configuration(tmp_path):

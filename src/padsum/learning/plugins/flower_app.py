@@ -35,11 +35,14 @@ class TrainInstruction:
     def build_configs(self, round_number: int) -> Configs:
         """Return the configurations that the server sends in `round_number`, which counts from 1."""
         later_configs = self._configure_round(round_number)
-        configs = {name: dict(later_configs.get(name, first)) for name, first in self.configs.items()}
-        for name, first in self.configs.items():
+        configs = {name: dict(config) for name, config in (later_configs or self.configs).items()}
+        # A strategy advances the numbers that it sets itself, but not those from the server's own loop.
+        call = self.strategy_call if later_configs else None
+        for name, config in configs.items():
+            first = call.given_values if call else self.configs[name]
             for key in first.keys() & ROUND_NUMBER_KEYS:
-                if configs[name].get(key) == first[key] and str(first[key]).isdecimal():
-                    configs[name][key] = type(first[key])(int(first[key]) + round_number - 1)
+                if config.get(key) == first[key] and str(first[key]).isdecimal():
+                    config[key] = type(first[key])(int(first[key]) + round_number - 1)
         return configs
 
     def _configure_round(self, round_number: int) -> Configs:

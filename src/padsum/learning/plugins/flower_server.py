@@ -7,7 +7,6 @@ import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import wraps
 from pathlib import Path
 from typing import Any, Final, NoReturn
 
@@ -78,21 +77,25 @@ class _RecordingGrid:
 
 @dataclass(frozen=True)
 class StrategyCall:
-    """The arguments of a strategy's first `configure_train`."""
+    """The arguments of a strategy's first `configure_train`. `given_values` are those of `config` before the call."""
 
     strategy: Any
     server_round: int
     arrays: Any
     config: Any
+    given_values: Mapping[str, Any]
 
     def configure_later_round(self, round_count: int) -> Message | None:
         """Return the message of `round_count` rounds later. The strategy keeps its state, so call this only once."""
         strategy, last_round = self.strategy, self.server_round + round_count
-        limits = [getattr(strategy, name, 0) for name in ("min_available_nodes", "min_train_nodes")]
+        strategies = [strategy]
+        while hasattr(wrapped := getattr(strategies[-1], "strategy", None), "configure_train"):
+            strategies.append(wrapped)
+        limits = [getattr(item, name, 0) for item in strategies for name in ("min_available_nodes", "min_train_nodes")]
         grid = _RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
         with _replace_server_runtime():
             # An app's own schedule may change the configuration in place. Flower's strategies have none.
-            if not strategy.configure_train.__module__.startswith("flwr."):
+            if not all(item.configure_train.__module__.startswith("flwr.") for item in strategies):
                 for server_round in range(self.server_round + 1, last_round):
                     list(strategy.configure_train(server_round, self.arrays, self.config, grid))
             return next(iter(strategy.configure_train(last_round, self.arrays, self.config, _RecordingGrid())), None)
@@ -112,25 +115,27 @@ def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> tup
 
 @contextmanager
 def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
-    """Every strategy class is patched, because an app may define its own `start` or its own loop."""
+    """The lookup on the instance is patched, so the first call is the outermost, whichever class defines the method."""
 
-    def wrap_method(method: Any) -> Any:
-        @wraps(method)
+    def get_attribute(strategy: Any, name: str) -> Any:
+        value = object.__getattribute__(strategy, name)
+        if name != "configure_train":
+            return value
+
         def configure_train(*arguments: Any, **options: Any) -> Any:
-            calls.append(StrategyCall(*inspect.signature(method).bind(*arguments, **options).args[:4]))
-            return method(*arguments, **options)
+            # A method with `**options` has no signature that orders them.
+            with suppress(TypeError, ValueError):
+                server_round, arrays, config = inspect.signature(value).bind(*arguments, **options).args[:3]
+                calls.append(StrategyCall(strategy, server_round, arrays, config, dict(config or {})))
+            return value(*arguments, **options)
 
         return configure_train
 
     with ExitStack() as stack:
-        strategy_types = []
         with suppress(ImportError):
-            strategy_types.append(pkgutil.resolve_name("flwr.serverapp.strategy:Strategy"))
-        while strategy_types:
-            strategy_types += (strategy_type := strategy_types.pop()).__subclasses__()
-            if method := vars(strategy_type).get("configure_train"):
-                stack.callback(setattr, strategy_type, "configure_train", method)
-                strategy_type.configure_train = wrap_method(method)
+            strategy_type = pkgutil.resolve_name("flwr.serverapp.strategy:Strategy")
+            strategy_type.__getattribute__ = get_attribute
+            stack.callback(delattr, strategy_type, "__getattribute__")
         yield
 
 
