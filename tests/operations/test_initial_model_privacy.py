@@ -81,3 +81,13 @@ async def test_cluster_version_1_signs_no_field_that_the_previous_release_refuse
     assert model.job.shares_unprotected_model is UNSET and "so the model" not in render_report(model)
     with pytest.raises(ConfigError, match="needs cluster version 2"):
         await start_job(client, replace(JOB, shares_unprotected_model=True), UNPROTECTED_WEIGHTS, print)
+
+
+async def test_job_of_an_export_without_a_claim_starts_no_job_without_privacy(client):
+    weights = get_weights((await start_job(client, JOB, UNPROTECTED_WEIGHTS, print)).model)
+    for initial_model in (weights, None):
+        with pytest.raises(ConfigError, match="job_settings"):
+            await start_job(client, replace(weights.job, rounds=50), initial_model, print)
+    for privacy in (JOB.privacy, NO_PRIVACY):
+        job = replace(weights.job_settings, privacy=privacy)
+        assert (await start_job(client, job, weights, print)).model.job.privacy == privacy

@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from typing import Final, TypeAlias
 
 import numpy as np
-from msgspec import UNSET
-from msgspec.structs import replace
 from numpy.typing import NDArray
 from scipy import special  # type: ignore[import-untyped]
 
@@ -110,9 +108,8 @@ def personalize_weights(federated: Weights, dataset: Dataset) -> Personalization
         for (index, fit), posterior in zip(fits.items(), posteriors, strict=True):
             weights[index] = fit.compute_weights(posterior)
         parameters = np.concatenate([center, head.expand_linear_weights(weights)])
-        # The consent to share an initial model does not extend to this one.
-        settings = replace(federated.job_settings, shares_unprotected_model=UNSET)
-        return Weights(settings, parameters, federated.round_count, is_personalized=True).remove_privacy_claim()
+        personalized = Weights(federated.job_settings, parameters, federated.round_count, is_personalized=True)
+        return personalized.remove_privacy_claim()
 
     return Personalization(
         federated, build_weights(local_fits, np.zeros_like(prior)), build_weights(adapted_fits, prior)

@@ -40,8 +40,9 @@ class Weights:
 
     @property
     def job_settings(self) -> JobSpec:
-        """`job` as it has run, so that its continuation has privacy too."""
-        return _set_privacy(self.job, True) if self.has_private_job else self.job
+        """`job` with the privacy that it has run with, for a continuation. Each start decides anew what it shares."""
+        job = msgspec.structs.replace(self.job, shares_unprotected_model=msgspec.UNSET)
+        return _set_privacy(job, True) if self.has_private_job else job
 
     def remove_privacy_claim(self) -> "Weights":
         return replace(self, job=_set_privacy(self.job, False), has_private_job=self.job_settings.privacy.enabled)

@@ -221,6 +221,11 @@ def _record_initial_privacy(
     job: JobSpec, weights: Weights | None, source: str, cluster_version: int, report_warning: WarningCallback
 ) -> JobSpec:
     """Return `job` with `shares_unprotected_model` if it would otherwise claim privacy for a model that lacks it."""
+    if job.shares_unprotected_model and not job.privacy.enabled and not (weights and weights.is_personalized):
+        raise ConfigError(
+            "job.shares_unprotected_model with privacy.enabled=false describes an exported model, not its private job; "
+            "start from that model's job_settings, and set privacy there if you want none"
+        )
     if weights is None or weights.job.privacy.enabled:
         return replace(job, shares_unprotected_model=UNSET)
     if weights.is_personalized and not job.shares_unprotected_model:
