@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.nodes import read_latest_roster
 from padsum.events import KeyTotals
 from padsum.key_server.daemon import create_link_table
@@ -38,7 +39,11 @@ async def test_other_roles_get_no_key(network, name):
     session = network.create_session(name)
     assert {await post(session, path, body) for path, body in VALID_BODIES.items()} == {401}
     async with session.get(HEALTH_PATH) as response:
-        assert await response.json() == {"name": "key-server-0", "roster_version": 1}
+        assert await response.json() == {
+            "name": "key-server-0",
+            "roster_version": 1,
+            "cluster_version": CLUSTER_VERSION,
+        }
 
 
 async def test_removal_holds_on_open_connections_against_replay_and_after_a_restart(network):

@@ -45,7 +45,8 @@ def run_job(directory, number):
     """Return the model format of a new job, once it has finished."""
     options = "--data", directory.parent / "dataset", "--set=rounds=20", "--set=parameter_count=1200"
     run_padsum("job", "start", directory, *options)
-    run_padsum("job", "wait", directory, "--job", number, "--timeout", 400)
+    result = run_padsum("job", "wait", directory, "--job", number, "--timeout", 400, expected_exit_code=None)
+    assert not result.returncode, result.stderr + run_padsum("status", directory, expected_exit_code=None).stdout
     return call_coordinators(directory, lambda client: client.get_progress(number)).format_version
 
 
