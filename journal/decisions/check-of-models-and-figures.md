@@ -7,7 +7,7 @@ and [wrong Flower configurations](../bugs/flower-schedules-differed.md). Their f
 
 - A job of 0.5.0 ended under new coordinators and six hospitals of each release. Both releases gave the same thresholds and figures, whose intervals had the exact values. So did its evaluation, and a new job.
 - Two continuations with `--same-settings` from a personalized model kept their privacy, and the first needed the key.
-- Three published Hugging Face models and 22 randomly initialized families got their processor's pixel values. One more needs torchvision for a comparison, and ViTMAE is refused as random.
+- Three published Hugging Face models and 23 randomly initialized families got their processor's pixel values. One more needs torchvision for a comparison, and ViTMAE is refused as random.
 - The output fingerprints of DINOv2 and ResNet-50, trained whole or in part, differed by under 2e-6 with two threads and older vector instructions. The tolerance is 1e-3. No other machine or version of PyTorch was tried.
 - The three authority commands were only read.
 
