@@ -102,6 +102,10 @@ class Release:
         result = subprocess.run(command, capture_output=True, cwd=Path(__file__).parents[2])
         if result.returncode == 0:
             extract_archive(result.stdout, self.directory)
+            # Without this, the release would record the installed version in its data sets.
+            version = f"0.{RELEASED_COMMITS.index(self.commit) + 1}.0"
+            (metadata_directory := self.directory / f"src/padsum-{version}.dist-info").mkdir(exist_ok=True)
+            (metadata_directory / "METADATA").write_text(f"Metadata-Version: 2.1\nName: padsum\nVersion: {version}\n")
         return result.returncode == 0
 
     @property
