@@ -39,9 +39,10 @@ def test_only_job_commands_and_prunes_wait_for_the_hospitals(tmp_path, monkeypat
 
         command = [sys.executable, "-m", "padsum", "job", "pause", directory]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-            assert REASON in process.stderr.readline()
+            # The removed hospital may have been in a lost round, so the quorum stays.
+            assert f"waiting for 2 hospitals {REASON}" in process.stderr.readline()
             assert cluster.get_status().job_state == "running"
-            cluster.start(["hospital-0"])
+            cluster.start(["hospital-0", "hospital-1"])
             assert process.wait() == 0
         status = cluster.get_status()
         assert status.job_state == "paused" and "unverified_log" not in list_causes(status)

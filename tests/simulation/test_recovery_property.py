@@ -172,5 +172,30 @@ def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_l
     SmallRecoverySimulation(7203013).run()
 
 
+class SettledRateSimulation(RecoverySimulation):
+    """The federation of one seed, with two fifths of its links dead. `trace_seed` selects the outages and the timing.
+
+    Its rate rises during the first rounds, so a short baseline hides a drop in most traces.
+    """
+
+    warm_up_round_count, measured_round_count = 15, 20
+
+    def __init__(self, trace_seed):
+        super().__init__(7200094, fault_kinds=("site_outage",))
+        assert (self.description, self.settings.interval_s) == ("dead_share=0.4", 0.0)
+        self.generator.seed(trace_seed)
+
+    def _run_measurement(self, duration_s):
+        return super()._run_measurement(duration_s / 2)
+
+
+@pytest.mark.xfail(
+    reason="after the outage, the rate is about three quarters of the settled one",
+    strict=True,
+    raises=pytest.RaisesExc(ViolationError, match="^recovery: rounds resume at share="),
+)
+@mock.patch("tests.simulation.recovery.MIN_RATE_SHARE", 0.85)
 def test_unpaced_rounds_regain_their_rate_after_an_outage_with_many_dead_links():
-    RecoverySimulation(7200094).run()
+    """Four of nine traces show the drop, so the result does not depend on one. Without the outage, none of six does."""
+    for trace_seed in range(5, 21):
+        SettledRateSimulation(trace_seed).run()

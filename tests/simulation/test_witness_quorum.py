@@ -1,12 +1,16 @@
 """In a federation with over twice the hospitals of a round, those that missed the last rounds verify no log."""
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.coordinator.maintenance_requests import AcceptLog, PruneAggregates
-from padsum.coordinator.requests import SetJobStatus
+from padsum.coordinator.requests import ChangeRoster, SetJobStatus
 from padsum.masking.policy import Policy
+from padsum.protocol.roster import sign_roster
+from padsum.protocol.signing import Signer
 from tests.simulation.federation import Simulation
 from tests.simulation.learning import TinyModel
+from tests.simulation.machines import AUTHORITY_KEY
 from tests.simulation.old_disks import OldDisks
 from tests.simulation.test_old_disks import find_leader, find_refusal
 from tests.simulation.test_sequences import run_until
@@ -40,7 +44,21 @@ def require_wait(disks):
         assert f"waiting for {QUORUM_SIZE} hospitals" in find_refusal(simulation, request)
 
 
-def test_hospitals_that_missed_the_last_rounds_do_not_verify_snapshots():
+def remove_hospitals(simulation, machines):
+    leader = find_leader(simulation)
+    roster = leader.coordinator.replica.state.signed_roster.roster
+    removed_ids = {machine.node_id for machine in machines}
+    members = tuple(member for member in roster.hospitals if member.member_id not in removed_ids)
+    signed_roster = sign_roster(replace(roster, version=roster.version + 1, hospitals=members), Signer(AUTHORITY_KEY))
+    leader.process.start(leader.handle_operator_request(ChangeRoster(signed_roster)), may_return=True)
+    run_until(simulation, lambda: leader.coordinator.replica.state.signed_roster == signed_roster)
+    for machine in machines:
+        machine.stop()
+        simulation.hospitals.remove(machine)
+
+
+@pytest.mark.parametrize("has_removal", [False, True])
+def test_hospitals_that_missed_the_last_rounds_do_not_verify_snapshots(has_removal):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
         absent, present = simulation.hospitals[:11], simulation.hospitals[11:]
@@ -54,6 +72,10 @@ def test_hospitals_that_missed_the_last_rounds_do_not_verify_snapshots():
             disks.mount_disk(machine, files)
 
         disks.start_machines(coordinators + absent, 8)
+        if has_removal:
+            remove_hospitals(simulation, present[-3:])
+            require_wait(disks)
+            restart_coordinators(disks, absent)
 
         require_wait(disks)
         assert count_saved_rounds(simulation) == saved_count
@@ -105,5 +127,23 @@ def test_new_generation_awaits_the_hospitals_only_after_a_restart_of_a_majority(
         else:
             saved_count = count_saved_rounds(simulation)
             run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count)
+
+    create_disks().run(run_faults)
+
+
+@pytest.mark.parametrize("has_later_roster", [False, True])
+def test_hospitals_that_were_removed_before_the_last_round_are_not_awaited(has_later_roster):
+    def run_faults(disks):
+        simulation = disks.simulation
+        remove_hospitals(simulation, simulation.hospitals[-3:])
+        saved_count = count_saved_rounds(simulation)
+        run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count + 1)
+        if has_later_roster:
+            disks.stop_machines([])
+            remove_hospitals(simulation, simulation.hospitals[-1:])
+
+        restart_coordinators(disks, simulation.hospitals[: QUORUM_SIZE - 3])
+
+        assert find_leader(simulation).coordinator.replica.get_unverified_reason() is None
 
     create_disks().run(run_faults)

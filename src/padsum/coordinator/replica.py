@@ -162,6 +162,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(self._wait_for_retirement())
                 tasks.create_task(self._drain_rounds())
                 tasks.create_task(self._compare_witnesses())
+                tasks.create_task(self._load_work_rosters())
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
@@ -442,6 +443,14 @@ class RoundReplica(Replica[Entry, LogState]):
                 lambda: self._is_running and (self.leader_id is None or self.get_unverified_reason())
             )
             await self._witnesses.find_unknown_entries()
+            await asyncio.sleep(WITNESS_INTERVAL_S)
+
+    async def _load_work_rosters(self) -> None:
+        """Until a read succeeds, every hospital that has ever been removed raises the witnesses' quorum."""
+        while True:
+            await self._polled.wait_until(lambda: self._is_running and self._witnesses.needs_work_roster)
+            with contextlib.suppress(ReplicationError):
+                await self._witnesses.load_work_roster()
             await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _drain_rounds(self) -> None:

@@ -3,12 +3,13 @@
 import contextlib
 import math
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.lineage import build_entry_summary, get_recovery
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, verify_entry
+from padsum.protocol.log import Entry, LogRecovered, LogState, RosterChanged, RoundClosed, verify_entry
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import DamagedLogError, StoreReadError
 from padsum.replication.machine.ordering import is_loss_accepted
@@ -42,6 +43,8 @@ class Witnesses:
         self._unknown: dict[int, Entry] = {}
         self._unverified: dict[int, Entry] = {}
         self._roster_versions: dict[int, int] = {}
+        # A saved round or job change that precedes the log's roster, and the roster at that entry.
+        self._work_roster: tuple[Entry, Roster | None] | None = None
 
     def observe_entry(self, hospital_id: int, entry: Entry | None) -> None:
         self._unchecked[hospital_id] = get_monotonic_time(), entry
@@ -85,18 +88,46 @@ class Witnesses:
 
     @property
     def quorum_size(self) -> int:
-        """So many hospitals include a participant of every round."""
-        return max(len(self._get_roster().hospital_ids) - self._config.policy.min_participants + 1, 1)
+        """So many hospitals include a participant of every round, unless all participants of one have been removed."""
+        member_count = len(self._get_roster().hospital_ids)
+        count = member_count + self._count_removed_hospitals() - self._config.policy.min_participants + 1
+        return max(min(count, member_count), 1)
+
+    @property
+    def needs_work_roster(self) -> bool:
+        work = self._store.state.version_entry
+        is_loaded = self._work_roster is not None and self._work_roster[0] == work
+        return work is not None and not is_loaded and self._is_roster_newer_than_work()
+
+    async def load_work_roster(self) -> None:
+        if (work := self._store.state.version_entry) is not None:
+            state = (await self._store.run_read(partial(self._store.segments.read_state, work.index))).state
+            self._work_roster = work, None if state.signed_roster is None else state.signed_roster.roster
+
+    def _is_roster_newer_than_work(self) -> bool:
+        entry, work = self._store.head_state.witness_entry, self._store.state.version_entry
+        return entry is not None and isinstance(entry.body, RosterChanged) and (not work or entry.index > work.index)
+
+    def _count_removed_hospitals(self) -> int:
+        """An old log accepts new rosters, so those removed since its last work may have taken part in lost rounds."""
+        if not self._is_roster_newer_than_work():
+            return 0
+        roster = self._get_roster()
+        removed_ids = set(range(roster.next_hospital_id)) - roster.hospital_ids
+        if self._work_roster is not None and not self.needs_work_roster and (earlier := self._work_roster[1]):
+            removed_ids -= set(range(earlier.next_hospital_id)) - earlier.hospital_ids
+        return len(removed_ids)
 
     @property
     def exceeds_round_size(self) -> bool:
         """Whether fewer than `quorum_size` hospitals could run a round."""
-        return self.quorum_size > self._min_recovery_count
+        return self.quorum_size > self._config.policy.min_participants
 
     @property
     def _min_recovery_count(self) -> int:
         """A generation must be able to start with the hospitals that suffice for a round."""
-        return min(self.quorum_size, self._config.policy.min_participants)
+        min_count = self._config.policy.min_participants
+        return max(min(len(self._get_roster().hospital_ids) - min_count + 1, min_count), 1)
 
     def count_answers(self, since: float) -> int:
         return len(self._list_answered_ids(since))
