@@ -9,8 +9,8 @@ By a model that did not write the changes. It then fixed its own finds, and thos
 
 ## What held on real processes
 
-- The external history checker, unchanged, found no violation in two runs. The first had 345 saved rounds, 17 faults, a growth and a move.
-  The second, with all of those fixes but the one for removals, had 262 saved rounds, 20 faults, three shrinkings and two growths.
+- The external history checker, unchanged, found no violation in three runs. The first had 345 saved rounds, 17 faults, a growth and a move.
+  The second, with all of those fixes but the one for removals, had 262 saved rounds, 20 faults, three shrinkings and two growths. The third, with all fixes, had 408 saved rounds, 9 faults, a move and a shrinking.
 - Coordinators of 0.5.0 beside new ones joined a long log, grew and shrank, and every disk had every blob. The leader was new at the start.
 - A hospital vetoed a log that an operator had accepted. Rounds stopped, a second `--accept-log` was refused, and `padsum recover` worked.
 - A shrinking waited while the blobs of two remaining disks gave read errors.
