@@ -108,3 +108,17 @@ def test_timeout_grows_to_responses_that_are_slower_than_the_uploads(monkeypatch
     script.leader.import_scheduler_state(measurements, 0.0, script.now)
     script.run_rounds(2, timeout_s=120)
     assert script.job_coordinator.choose_timeout() == timeout_s
+
+
+def test_holder_that_stalls_a_plan_with_the_fewest_holders_is_left_out_of_the_next():
+    script = HubScript(max_active_rounds=1)
+    script.disconnect_hospital(0)
+    script.run_rounds(2)
+    script.wait_for_holder(FAILING_ID)
+    [round_] = script.leader.rounds.values()
+    assert len(round_.plan.layout.holder_ids) == POLICY.collusion_threshold + 1
+    fail_responses(script, "hang")
+    script.connect_hospital(0)
+    script.run_until(lambda: script.count_rounds(RoundAbandoned))
+    script.run_rounds(2)
+    assert script.count_rounds(RoundAbandoned) == 1

@@ -73,7 +73,7 @@ class ClosedRound:
         self.response_durations_s.setdefault(holder_id, (now - self._closed_at) * (holder_id in self._transferring_ids))
 
     def record_loss(self, observations: RoundObservations, collusion_threshold: int, now: float) -> None:
-        """Name the holders that the round has lacked. If the others allow no round either, the cause is a common one.
+        """Name the holders that the round has lacked, unless they are most and the others allow no round either.
 
         A response that is still in transit counts as twice as long, so that a later round awaits and measures it.
         """
@@ -81,7 +81,8 @@ class ClosedRound:
         slow_ids = unanswered_ids & traffic.transferring_ids
         self.response_durations_s |= dict.fromkeys(slow_ids, OVERDUE_FACTOR * (now - self._closed_at))
         stalled_ids = unanswered_ids & observations.declines.keys()
-        if len(self.decoder.holder_ids) - len(unanswered_ids) > collusion_threshold:
+        answered_count = len(self.decoder.holder_ids) - len(unanswered_ids)
+        if answered_count > collusion_threshold or len(unanswered_ids) <= max(answered_count, 1):
             stalled_ids |= (unanswered_ids & self._connected_ids) - slow_ids - traffic.silent_ids
             for holder_id in sorted(unanswered_ids):
                 observations.declines.setdefault(holder_id, f"a closed round was lost without its {self._answer_name}")
