@@ -1,7 +1,7 @@
 """What the log tells a hospital about uploads that its other processes have made."""
 
 from padsum.protocol import log
-from padsum.protocol.round_messages import Acknowledge, Response
+from padsum.protocol.round_messages import Acknowledge, Response, Upload
 from tests.protocol.scripting import Script
 
 
@@ -54,7 +54,19 @@ def test_costs_name_each_selection_from_its_first_upload_on():
     script.delay_messages(Acknowledge)
     script.hosts[0].import_id = "a.2"
     job = script.leader.jobs["0"]
-    script.run_until(lambda: job.get_upload_import_id(0) == "a.2")
+    script.run_until(lambda: any(item.import_ids.get(0) == "a.2" for item in job.rounds.values()))
     reconnect_hospital(script, 0, "")
     assert (script.hosts[0].job_costs["0"].import_ids, script.job_state.import_ids[0]) == (("a.1", "a.2"), ("a.1",))
     assert reconnect_hospital(script, 1, "a").import_ids == ("a",)
+
+
+def test_log_names_the_data_set_of_an_upload_that_a_later_import_has_overtaken():
+    script = Script(max_active_rounds=1)
+    script.hosts[0].import_id = "a"
+    script.delay_messages(Upload)
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    reconnect_hospital(script, 0, "b")
+    script.delay_messages()
+    script.run_until(lambda: script.get_bodies(log.RoundClosed))
+    [body] = script.get_bodies(log.RoundClosed).values()
+    assert body.import_ids == ((0, "a"),)

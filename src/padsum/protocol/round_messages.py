@@ -50,6 +50,11 @@ class Upload(BaseMessage, frozen=True):
     manifest: Manifest
     payload: bytes
 
+    @property
+    def import_id(self) -> str:
+        """The data set that the update was computed on (see `costs`). Hospitals up to 0.5.0 name none."""
+        return str(self.advisory.get("import_id", ""))[:MAX_TEXT_LENGTH] if self.advisory else ""
+
 
 class Manifests(BaseMessage, frozen=True):
     """One holder's parts of some manifests. Every field has one item per sender."""

@@ -564,6 +564,7 @@ class Hospital:
         plan = round_.content.plan
         if job is None:
             raise ProtocolError(f"this hospital has no subscription to job_id={plan.job_id}")
+        round_.import_id = job.get_import_id()
         update, vector = yield from job.take_update(plan, self._clock())
         if plan.site_count:
             # Any job that asks for the same statistic reports this upload.
@@ -602,7 +603,12 @@ class Hospital:
             raise ProtocolError(f"this hospital sends no update: {abstention}")
         event, model = round_.masking_event, round_.model
         assert event is not None and model is not None
-        yield from self._calculate_round(round_, lambda: [RecordEvent(event), *round_.content.mask_update(pads, model)])
+
+        def mask_update() -> list[Effect]:
+            effects = round_.content.mask_update(pads, model)
+            return [RecordEvent(event), *(_name_import(effect, round_.import_id) for effect in effects)]
+
+        yield from self._calculate_round(round_, mask_update)
 
     def _calculate_round(self, round_: ActiveRound, compute: Callable[[], list[Effect]]) -> Steps[bool]:
         """Return whether the round is still active. If it has ended meanwhile, nothing is sent."""
@@ -686,3 +692,10 @@ def _set_job_id(effect: Effect, job_id: str) -> Effect:
         dependents = (replace(item, job_id=job_id) if isinstance(item, Send) else item for item in effect.dependents)
         return replace(effect, dependents=tuple(dependents))
     return replace(effect, job_id=job_id) if isinstance(effect, Send) else effect
+
+
+def _name_import(effect: Effect, import_id: str) -> Effect:
+    """A Status or Subscribe with a later import can reach the leader before the upload."""
+    if not (import_id and isinstance(effect, Send) and isinstance(effect.message, Upload)):
+        return effect
+    return replace(effect, message=structs.replace(effect.message, advisory={"import_id": import_id}))

@@ -104,7 +104,7 @@ class JobParticipant:
             self.subscription.start(),
             model_digest=b"" if self.model is None else self.model.digest,
             ready_task_id=self._get_ready_task_id(now) if can_draw else "",
-            import_id=self._get_import_id(),
+            import_id=self.get_import_id(),
             planned_key_bytes=planned_key_bytes,
             revision=self._subscribed_revision,
         )
@@ -181,6 +181,9 @@ class JobParticipant:
         self._recent_plans.append(plan)
         self.updates.is_pipelined = is_pipelined
 
+    def get_import_id(self) -> str:
+        return self._host.get_import_id(job) if (job := self.offer or self.model) else ""
+
     def take_update(self, plan: RoundPlan, now: float) -> Steps[tuple[PendingUpdate, IntegerVector]]:
         """Return the update for `plan`, or raise PadsumError."""
         self._has_offered_update = False
@@ -215,7 +218,7 @@ class JobParticipant:
             abstention=self.abstention,
             # An approval changes the weight of a release without any round.
             weight=updates.get_weight(model) if model is not None and model.is_release() else 1.0,
-            import_id=self._get_import_id(),
+            import_id=self.get_import_id(),
             release=release or msgspec.UNSET,
         )
         # The leader knows that its plan has claimed the update, so that change needs no message.
@@ -269,9 +272,6 @@ class JobParticipant:
         if (model := self.model) is None or not self._is_running or not self._has_update(model, now):
             return ""
         return model.task.task_id if self.updates.can_offer(model, now, bool(self.round_ids)) else ""
-
-    def _get_import_id(self) -> str:
-        return self._host.get_import_id(job) if (job := self.offer or self.model) else ""
 
     def _count_round(self, round_id: int) -> None:
         self._round_count += round_id > max(self._seen_plan_round_id, self._ended_round_id)

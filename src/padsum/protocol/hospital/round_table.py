@@ -24,6 +24,8 @@ class ActiveRound:
     content: HospitalRound
     model: Model | None
     masking_event: UpdateMasked | None = None
+    # The data set of the update that this round has claimed.
+    import_id: str = ""
     sent_messages: list[Send] = field(default_factory=list)
     # Another thread uses `content`. If the round is removed meanwhile, `content.end` is left to that thread's caller.
     is_calculating: bool = False

@@ -198,7 +198,7 @@ class Acceptor:
             if round_.has_unlisted_upload(session.hospital_id):
                 job = self._jobs[round_.plan.job_id]
                 cost = job.model.get_round_cost(round_.plan.encoding or b"")
-                import_id = job.get_upload_import_id(session.hospital_id)
+                import_id = round_.import_ids[session.hospital_id]
                 job_costs[cost.job_id] = job_costs.get(cost.job_id, SiteCosts()).add_upload(cost, import_id)
         return job_costs
 

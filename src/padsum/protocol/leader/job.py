@@ -48,6 +48,7 @@ from padsum.protocol.round_messages import (
     Abandon,
     HospitalRoundMessage,
     Open,
+    Upload,
 )
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.readiness import OVERDUE_FACTOR
@@ -99,9 +100,8 @@ class JobCoordinator:
         self._liveness.reset_members(now)
         self._publisher = JobPublisher(job_id, shared, self.subscriptions)
         self._ended_rounds = EndedRounds(self.subscriptions, self.timing)
-        # By hospital ID, the data set that it has last reported, and that of its last upload.
+        # By hospital ID, the data set that it has last reported.
         self._reported_import_ids: dict[int, str] = {}
-        self._import_ids: dict[int, str] = {}
         # As decided for the last plan.
         self._overlap = Overlap.NONE
         self._round_outcome = "the first round has not ended"
@@ -285,11 +285,7 @@ class JobCoordinator:
         self.request_poll()
         return effects
 
-    def get_upload_import_id(self, hospital_id: int) -> str:
-        return self._import_ids.get(hospital_id, "")
-
     def record_upload(self, hospital_id: int, round_id: int, now: float) -> None:
-        self._import_ids[hospital_id] = self._reported_import_ids.get(hospital_id, "")
         self._liveness.mark_changed([hospital_id])
         if request := self.subscriptions.pop_upload_request(hospital_id, round_id):
             self.timing.record_upload(hospital_id, request.value_count, now - request.sent_at)
@@ -298,8 +294,11 @@ class JobCoordinator:
         self, hospital_id: int, message: HospitalRoundMessage, now: float, aggregator_id: int | None
     ) -> list[Effect]:
         self.request_poll()
-        if message.round_id in self.rounds:
-            return self.rounds[message.round_id].handle_message(hospital_id, message, now, aggregator_id)
+        if (round_ := self.rounds.get(message.round_id)) is not None:
+            if isinstance(message, Upload):
+                import_id = message.import_id or self._reported_import_ids.get(hospital_id, "")
+                round_.import_ids.setdefault(hospital_id, import_id)
+            return round_.handle_message(hospital_id, message, now, aggregator_id)
         self._ended_rounds.handle_message(hospital_id, message, now)
         return []
 
@@ -492,13 +491,13 @@ class JobCoordinator:
         ):
             return effect
         if isinstance(body, RoundClosed):
-            logged_ids = state.get_job(self.job_id).import_ids
+            logged_ids, round_ = state.get_job(self.job_id).import_ids, self.rounds[body.round_id]
             import_ids = tuple(
                 (key, import_id)
                 for key in body.participant_ids
-                if (import_id := self._import_ids.get(key)) and import_id not in logged_ids.get(key, ())
+                if (import_id := round_.import_ids.get(key)) and import_id not in logged_ids.get(key, ())
             )
-            cost = self.model.get_round_cost(self.rounds[body.round_id].plan.encoding or b"")
+            cost = self.model.get_round_cost(round_.plan.encoding or b"")
             body = msgspec.structs.replace(body, import_ids=import_ids or msgspec.UNSET, cost=cost)
         return replace(effect, body=msgspec.structs.replace(body, job_id=self.job_id))
 
