@@ -213,3 +213,9 @@ def test_one_late_job_degrades_the_federation():
     [problem] = verdict.problems
     assert (verdict.level, problem.cause, problem.job_numbers) == ("degraded", "job_late", (2,))
     assert "raise its interval_s or its weight" in problem.detail
+
+
+def test_job_that_the_leader_has_paused_for_an_error_is_a_problem():
+    status = add_verdict(create_status(job_status="paused"), failure="the job's work raised MemoryError")
+    assert [problem.cause for problem in status.health.problems] == ["job_failed"]
+    assert "MemoryError" in format_status(status)

@@ -169,6 +169,7 @@ class StatusBuilder:
             is_above_share=leader.opener.allocator.is_above_share(view.job_id),
             # The stock lifetime covers the timeout of a plan.
             stall_timeout_s=STALL_CYCLE_COUNT * (max(job.timing.period_s, sessions.stock_lifetime_s) + training_s),
+            failure=job.model_problem if view.job_state == "paused" else "",
         )
 
 

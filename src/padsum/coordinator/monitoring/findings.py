@@ -26,6 +26,8 @@ class JobFindings:
     is_above_share: bool = False
     # The longest normal time between saved rounds.
     stall_timeout_s: float = math.inf
+    # The error for which the leader has paused the job.
+    failure: str = ""
 
 
 @dataclass(frozen=True)

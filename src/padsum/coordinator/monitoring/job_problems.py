@@ -25,6 +25,7 @@ def find_job_problems(job: JobFindings, findings: LeaderFindings, is_blocked: bo
     status = job.status
     problems = [
         *_find_plugin_failures(status),
+        *_find_job_failure(job),
         *_find_key_problems(job, findings),
         *_find_missing_participants(status),
     ]
@@ -45,6 +46,12 @@ def _find_plugin_failures(status: FederationStatus) -> Iterator[Problem]:
         summary = status.job.plugin_failures.format_problem(status.job.job)
         severity: Severity = "warning" if status.is_job_finished else "critical"
         yield Problem(severity, "plugin_failures", summary, format_advice(status.is_job_finished))
+
+
+def _find_job_failure(job: JobFindings) -> Iterator[Problem]:
+    if job.failure:
+        summary = f"the leader has paused the job, because {job.failure}"
+        yield Problem("critical", "job_failed", summary, "`padsum job resume` tries again.")
 
 
 def _find_key_problems(job: JobFindings, findings: LeaderFindings) -> Iterator[Problem]:
