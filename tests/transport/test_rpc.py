@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import socket
+from unittest import mock
 
 import msgspec
 import pytest
@@ -146,3 +147,10 @@ async def test_large_replies_wait_until_the_connection_has_room(monkeypatch):
         step()
     await server
     assert list(map(msgspec.msgpack.decode, parser.frames)) == [[call_id, None, reply] for call_id in call_ids]
+
+
+async def test_request_that_there_is_no_memory_to_encode_fails_only_its_call(client):
+    with mock.patch.object(rpc, "encode_to_buffer", side_effect=MemoryError):
+        with pytest.raises(RpcUnavailableError, match="no memory"):
+            await client.call(Request("release"), object, TIMEOUT_S)
+    await client.call(Request("release"), object, TIMEOUT_S)

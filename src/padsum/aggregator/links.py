@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from padsum.datapath.messages import BlobFrame, Command, LinkOpened, Notice, get_stream
+from padsum.encoding import encode_to_buffer
 from padsum.errors import ConfigError
 from padsum.protocol.messages import BlobPart
 from padsum.transport.connection import Connection, ConnectionClosedError
@@ -64,14 +65,14 @@ class RemoteLink(Generic[Outgoing, Incoming]):
             )
 
     def send_separately(self, message: Outgoing, is_urgent: bool, job_id: str = "") -> None:
-        frame = msgspec.msgpack.encode([message])
+        frame = encode_to_buffer([message])
         self._connection.allow_backlog(len(frame), job_id)
         self._connection.send(frame, is_urgent, stream=get_stream(message))
 
     def relay(self, message: Outgoing, on_sent: Callable[[], None]) -> None:
         self._flush_batch()
         stream = get_stream(message)
-        self._connection.send(msgspec.msgpack.encode([message]), stream is None, stream=stream, on_sent=on_sent)
+        self._connection.send(encode_to_buffer([message]), stream is None, stream=stream, on_sent=on_sent)
 
     def send_blob(self, frames: list[BlobFrame]) -> None:
         self._flush_batch()
@@ -104,11 +105,11 @@ class RemoteLink(Generic[Outgoing, Incoming]):
 
     def _send_batch(self, batch: list[Outgoing]) -> None:
         if self._is_urgent or not self._connection.has_backlog:
-            self._connection.send(msgspec.msgpack.encode(batch), self._is_urgent)
+            self._connection.send(encode_to_buffer(batch), self._is_urgent)
             return
         # As one frame, the batch would wait for the blobs of all jobs.
         for stream, messages in groupby(batch, get_stream):
-            self._connection.send(msgspec.msgpack.encode(list(messages)), stream=stream)
+            self._connection.send(encode_to_buffer(list(messages)), stream=stream)
 
 
 class LocalLink(Generic[Outgoing, Incoming]):

@@ -59,7 +59,6 @@ def split_blob(digest: bytes, content: bytes | memoryview, part_bytes: int, job_
     view, frames = memoryview(content), []
     for offset in range(0, len(view), part_bytes):
         frame = encode_message(BlobPart(digest, len(view), offset, job_id, view[offset : offset + part_bytes]))
-        frame = memoryview(frame).tobytes()  # The encoder's result is half as large again as its length.
         # `data` is the last field. This view of it does not keep `content` alive.
         data = memoryview(frame)[-min(part_bytes, len(view) - offset) :]
         frames.append(BlobFrame(BlobPart(digest, len(view), offset, job_id, data), frame))

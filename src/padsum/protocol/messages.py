@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from padsum.compatibility import CLUSTER_VERSION
+from padsum.encoding import encode_to_buffer
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
 from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts
@@ -442,7 +443,6 @@ LeaderSessionMessage = SessionAccepted | StockLifetime | SessionIntervals | JobS
 LeaderMessage = LeaderSessionMessage | LeaderJobMessage | Open | Resend | LeaderRoundMessage
 CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 
-encode_message = msgspec.msgpack.Encoder().encode
 _hospital_decoder: msgspec.msgpack.Decoder[HospitalMessage] = msgspec.msgpack.Decoder(HospitalMessage)
 _coordinator_decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgpack.Decoder(CoordinatorMessage)
 
@@ -453,6 +453,10 @@ _DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError)
 def compute_costs_digest(job_costs: Mapping[str, JobCosts | SiteCosts]) -> bytes:
     """Hash which jobs exist and how they have ended. The costs of an ended job never change."""
     return compute_digest(encode_message(sorted((job_id, costs.state) for job_id, costs in job_costs.items())))
+
+
+def encode_message(message: object) -> bytes:
+    return bytes(encode_to_buffer(message))
 
 
 def decode_hospital_message(frame: bytes) -> HospitalMessage:

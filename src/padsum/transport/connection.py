@@ -126,7 +126,7 @@ class Connection(asyncio.Protocol):
 
     def send(
         self,
-        frame: bytes,
+        frame: bytes | bytearray,
         is_urgent: bool = False,
         check: SendCheck | None = None,
         stream: str | None = None,
@@ -154,7 +154,7 @@ class Connection(asyncio.Protocol):
             loop = asyncio.get_running_loop()
             self._barrier_timer = loop.call_later(self.barrier_timeout_s, self._abort_with_warning, reason)
 
-    async def send_when_writable(self, frame: bytes) -> None:
+    async def send_when_writable(self, frame: bytes | bytearray) -> None:
         """Like `send`, but a frame above CHUNK_BYTES waits until at most HIGH_WATER_BYTES are unsent."""
         while len(frame) > CHUNK_BYTES and self._queue.unsent_bytes > HIGH_WATER_BYTES:
             self._writable.clear()

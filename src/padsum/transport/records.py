@@ -15,7 +15,7 @@ FRAME_SIZE = struct.Struct(">I")
 CHUNK_BYTES = 2**17
 SLOT_COUNT = 16
 
-Record = tuple[bytes, bytes | memoryview]  # header, payload
+Record = tuple[bytes, bytes | bytearray | memoryview]  # header, payload
 
 
 class RecordKind(IntEnum):
@@ -25,7 +25,7 @@ class RecordKind(IntEnum):
     CANCEL = 3
 
 
-def build_record(kind: RecordKind, slot: int, payload: bytes | memoryview) -> Record:
+def build_record(kind: RecordKind, slot: int, payload: bytes | bytearray | memoryview) -> Record:
     return HEADER.pack(PROTOCOL_VERSION, slot << 26 | kind << 24 | len(payload)), payload
 
 

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from padsum.encoding import encode_to_buffer
 from padsum.errors import PadsumError
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
 from padsum.transport.tls import Address, Identity
@@ -93,7 +94,7 @@ class RpcClient:
                 pending = self._pending
                 pending[call_id] = future = asyncio.get_running_loop().create_future()
                 try:
-                    connection.send(msgspec.msgpack.encode((call_id, None, request)))
+                    connection.send(encode_to_buffer((call_id, None, request)))
                     if is_idle_timeout:
                         timeout.reschedule(None)
                         await _wait_while_receiving(future, connection, timeout_s)
@@ -108,6 +109,8 @@ class RpcClient:
             raise RpcUnavailableError(f"{self.peer} at {self.address} sent no reply in {timeout_s} s") from None
         except ConnectionClosedError as error:
             raise RpcUnavailableError(str(error) if connection is None else f"{self.peer}: {error}") from None
+        except MemoryError:
+            raise RpcUnavailableError(f"no memory for a request to {self.peer}") from None
         if envelope.error is not None:
             raise _ERROR_TYPES.get(envelope.error.type_name, RemoteError)(envelope.error.message)
         try:
@@ -197,7 +200,7 @@ async def serve_requests(
                 request = decoder.decode(envelope.content)
             except _DECODE_ERRORS as error:
                 raise PadsumError(f"malformed request: {error}") from None
-            frame = msgspec.msgpack.encode((envelope.call_id, None, await handle_request(request)))
+            frame = encode_to_buffer((envelope.call_id, None, await handle_request(request)))
             await connection.send_when_writable(frame)
         except PadsumError as error:
             connection.send(msgspec.msgpack.encode((envelope.call_id, _Error(type(error).__name__, str(error)), None)))

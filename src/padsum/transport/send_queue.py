@@ -18,7 +18,7 @@ _CONTROL_SLOT = 1
 
 @dataclass(slots=True)
 class _QueuedFrame:
-    data: bytes
+    data: bytes | bytearray
     check: SendCheck | None
     on_sent: Callable[[], None] | None
     offset: int = 0
@@ -73,7 +73,7 @@ class SendQueue:
 
     def queue_frame(
         self,
-        frame: bytes,
+        frame: bytes | bytearray,
         is_urgent: bool = False,
         check: SendCheck | None = None,
         stream: str | None = None,

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.datasets.dataset import Dataset
+from padsum.encoding import encode_to_buffer
 from padsum.learning.trainer import ClipSettings, TrainerContext
 
 _LENGTH: Final = struct.Struct("<I")
@@ -185,7 +186,7 @@ def get_mapped_path(array: object) -> str | None:
 
 def send_message(connection: socket.socket, message: Request | Reply, deadline: float | None = None) -> None:
     """Raise TimeoutError at `deadline`, a monotonic time."""
-    payload = msgspec.msgpack.encode(message)
+    payload = encode_to_buffer(message)
     _check_length(len(payload))
     _set_deadline(connection, deadline)
     connection.sendall(_LENGTH.pack(len(payload)) + payload)
