@@ -272,3 +272,35 @@ async def test_uploads_of_many_jobs_may_exceed_the_limit_on_unsent_bytes(sender,
     for round_id in range(1, 7):
         sender.send_masked(build_upload(round_id, bytes(MODEL_BYTES)), str(round_id))
     assert sorted(await sender.read_round_ids()) == list(range(1, 7))
+
+
+@pytest.mark.usefixtures("job_boundaries")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload is dropped, and counts as a dropout")
+async def test_leader_or_hospital_learns_of_an_upload_that_there_is_no_memory_to_decode(path, monkeypatch):
+    path.link.send(messages.Configure(2 * service.LARGE_FRAME_BYTES, 0.25, adds_uploads=False))
+    await run_ready_tasks()
+    notice_count, upload = len(path.notices), build_upload(1, bytes(service.LARGE_FRAME_BYTES))
+    monkeypatch.setattr("padsum.datapath.aggregator.decode_hospital_message", decode := Mock(side_effect=MemoryError))
+    path.hospital.send(upload)
+    async with asyncio.timeout(30):
+        while not decode.called:
+            await asyncio.sleep(0.01)
+    await run_ready_tasks()
+    assert path.notices[notice_count:] or path.hospital.connection.close_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffers have the same size on a line of any rate")
+async def test_small_message_on_a_stalled_line_follows_little_of_another_jobs_data():
+    def buffer_data(data):
+        buffered.extend(data)
+        if len(buffered) > connection._transport.set_write_buffer_limits.call_args.args[0]:
+            connection.pause_writing()
+
+    buffered, connection = bytearray(), open_connection("hospital-0", buffer_data)
+    connection.send(bytes(MODEL_BYTES), stream="large")
+    await run_ready_tasks()
+    connection.send(b"small message", stream="small")
+    for _ in range(4):
+        connection.resume_writing()
+    # That takes 0.4 s at 160 KB/s. The kernel's buffer adds to it.
+    assert buffered.index(b"small message") <= 2**16

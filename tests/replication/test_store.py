@@ -291,3 +291,13 @@ async def test_cut_log_gains_from_a_longer_copy_only_its_own_entries(tmp_path):
         assert store.head_state.index == 2
         await store.restore_end(peer_data)
         assert (await store.read_records(1, 9), store.has_cut_entries) == (records, False)
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="replication has no boundary for a lack of memory")
+async def test_write_that_lacks_memory_fails_like_any_other(tmp_path):
+    def write_blob():
+        raise MemoryError
+
+    async with RoundStore(tmp_path) as store:
+        with pytest.raises(ReplicationError):
+            await store.run_write(write_blob)
