@@ -160,3 +160,11 @@ async def test_lack_of_memory_for_an_inherited_model_affects_only_its_job():
         assert (await control.term.wait_for_model(small.job_id)).digest == small.digest
         await set_status(control, large, "stopped")
         await wait_for_statuses(control, "stopped", "running")
+
+
+async def test_start_whose_reply_lacks_memory_says_that_the_job_has_started(monkeypatch):
+    monkeypatch.setattr("padsum.coordinator.job_control._build_reply", mock.Mock(side_effect=MemoryError))
+    async with run_term(MemoryLog()) as control:
+        with pytest.raises(PadsumError, match="job 1 has been started"):
+            await report_defects(start_job(control))
+        await wait_for_statuses(control, "running")

@@ -149,8 +149,12 @@ async def test_large_replies_wait_until_the_connection_has_room(monkeypatch):
     assert list(map(msgspec.msgpack.decode, parser.frames)) == [[call_id, None, reply] for call_id in call_ids]
 
 
-async def test_request_that_there_is_no_memory_to_encode_fails_only_its_call(client):
-    with mock.patch.object(rpc, "encode_to_buffer", side_effect=MemoryError):
-        with pytest.raises(RpcUnavailableError, match="no memory"):
-            await client.call(Request("release"), object, TIMEOUT_S)
+@pytest.mark.parametrize("is_reply", [False, True])
+async def test_message_that_there_is_no_memory_to_encode_fails_only_its_call(client, is_reply):
+    results = [mock.DEFAULT, MemoryError] if is_reply else [MemoryError]
+    with (
+        mock.patch.object(rpc, "encode_to_buffer", wraps=rpc.encode_to_buffer, side_effect=results),
+        pytest.raises(RemoteError if is_reply else RpcUnavailableError, match="no memory"),
+    ):
+        await client.call(Request("release"), object, TIMEOUT_S)
     await client.call(Request("release"), object, TIMEOUT_S)

@@ -123,7 +123,10 @@ class JobControl:
         with self._hold_status(model.job_id, status):
             body = JobChanged(status, model.digest, True, model.job_id, summary, request.schedule)
             await self.term.commit_change(body, model)
-        return _build_reply(status, model, warnings, notes)
+        try:
+            return _build_reply(status, model, warnings, notes)
+        except MemoryError:
+            raise PadsumError(f"job {number} has been started, but the leader has no memory for the reply") from None
 
     async def change_job(self, request: requests.JobChange, is_awaited: Callable[[], bool]) -> list[str]:
         """Return warnings."""

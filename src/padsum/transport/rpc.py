@@ -186,6 +186,13 @@ async def _wait_while_receiving(
             raise TimeoutError
 
 
+def _encode_reply(call_id: int, reply: object) -> bytearray:
+    try:
+        return encode_to_buffer((call_id, None, reply))
+    except MemoryError:
+        raise PadsumError("the request has been carried out, but there is no memory for its reply") from None
+
+
 async def serve_requests(
     connection: Connection, request_type: Any, handle_request: Callable[[Any], Awaitable[object]]
 ) -> None:
@@ -200,7 +207,7 @@ async def serve_requests(
                 request = decoder.decode(envelope.content)
             except _DECODE_ERRORS as error:
                 raise PadsumError(f"malformed request: {error}") from None
-            frame = encode_to_buffer((envelope.call_id, None, await handle_request(request)))
+            frame = _encode_reply(envelope.call_id, await handle_request(request))
             await connection.send_when_writable(frame)
         except PadsumError as error:
             connection.send(msgspec.msgpack.encode((envelope.call_id, _Error(type(error).__name__, str(error)), None)))
