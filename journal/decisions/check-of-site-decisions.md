@@ -16,12 +16,13 @@ By a model that did not write the change. The trials ran on real processes, once
 | A site refuses the job of a lost statistic, or removes its data set, and later undoes that | The second job trains unwhitened, and the third gets the repeat |
 | The original scripts for a higher `min_cohort_size`, a clock that is set back, and a late old bundle | None shows its bug |
 | The manual's `export`, `history`, `job list`, `site sent` and `site review` after a finished job, a departure, an outage, and a job outside the cohort | Each takes the job that 0.5.0 takes |
+| The manual's rehearsal, with a site's refusal, approval, pause, data sets, `personalize` and `leave` | Every command succeeds |
+| `job resume` of a stopped job whose epsilon was lowered to 6 | It names epsilon 6 and revision 1, and the printed commands start a job of epsilon 6 |
 | DICOM imports on the caches of 0.1.0, 0.4.0 and 0.5.0 | They open, and no file of the data set has a patient ID |
 | A new export with a new backbone | The right IDs pass. Permuted ones are refused, also after lossless compression |
 | The new tests of the clock, the lost budget, the pixels, the default job and the search path, without their fixes | They fail |
 
 The digest of the pixels has no header field, and stays in the owner-only cache. It lets a reader confirm an image that they already have, as that row's features do.
-The continuation's text was only read.
 
 ## Changed tests
 
