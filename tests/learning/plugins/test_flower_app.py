@@ -339,10 +339,26 @@ def test_schedule_applies_once_in_each_round(tmp_path, server, expected):
     assert list_configurations(tmp_path, server, [2, 5]) == expected
 
 
+@pytest.mark.parametrize("strategy_record", ["config", "other"])
+def test_values_that_the_servers_loop_adds_to_a_strategys_message_stay(tmp_path, strategy_record):
+    pytest.importorskip("flwr.serverapp.strategy")
+    server = SCHEDULING_SERVER.partition("    Scheduled().start")[0] + (
+        f"    strategy = FedAvg(configrecord_key={strategy_record!r})\n"
+        "    for number in range(1, 9):\n"
+        "        messages = strategy.configure_train(number, ArrayRecord([np.zeros(5)]), ConfigRecord(), grid)\n"
+        "        for message in messages:\n"
+        '            values = {"lr": 8.0, "epoch": 3, "server_round": number, "current_round": number - 1}\n'
+        '            message.content["config"] = ConfigRecord({**message.content.get("config", {}), **values})\n'
+        "        grid.send_and_receive(messages)\n"
+    )
+    assert list_configurations(tmp_path, server, [1, 3]) == [[8, 3, 1, 1, 0], [8, 3, 3, 3, 2]]
+
+
 def test_later_round_has_only_its_own_configuration_records():
     message = mock.Mock(content=RecordDict({"later": ConfigRecord({"lr": 1.0})}))
-    strategy_call = mock.Mock(configure_later_round=lambda _: message, given_values={})
-    instruction = TrainInstruction({}, configs={"first": {"reset": True}}, strategy_call=strategy_call)
+    configs = {"first": {"reset": True}}
+    strategy_call = mock.Mock(configure_later_round=lambda _: message, given_values={}, returned_configs=configs)
+    instruction = TrainInstruction({}, configs=configs, strategy_call=strategy_call)
     assert [instruction.build_configs(number) for number in (1, 2)] == [
         {"first": {"reset": True}},
         {"later": {"lr": 1}},

@@ -11,7 +11,7 @@ from flwr.client import ClientApp, NumPyClient
 from flwr.common import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from numpy.typing import NDArray
 
-from padsum.learning.plugins.flower_server import StrategyCall, capture_train_message
+from padsum.learning.plugins.flower_server import StrategyCall, capture_train_message, copy_configs
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
 # Under Flower, the server's code chooses the key. Its documentation uses these.
@@ -35,11 +35,15 @@ class TrainInstruction:
     def build_configs(self, round_number: int) -> Configs:
         """Return the configurations that the server sends in `round_number`, which counts from 1."""
         later_configs = self._configure_round(round_number)
-        configs = {name: dict(config) for name, config in (later_configs or self.configs).items()}
-        # A strategy advances the numbers that it sets itself, but not those from the server's own loop.
         call = self.strategy_call if later_configs else None
+        loop_configs = _subtract_configs(self.configs, call.returned_configs if call else {})
+        configs = {
+            name: {**later_configs.get(name, {}), **loop_configs.get(name, {})}
+            for name in (*later_configs, *loop_configs)
+        }
+        # A strategy advances the numbers that it sets itself, but not those from the server's own loop.
         for name, config in configs.items():
-            first = call.given_values if call else self.configs[name]
+            first = {**(call.given_values if call else {}), **loop_configs.get(name, {})}
             for key in first.keys() & ROUND_NUMBER_KEYS:
                 if config.get(key) == first[key] and str(first[key]).isdecimal():
                     config[key] = type(first[key])(int(first[key]) + round_number - 1)
@@ -53,17 +57,22 @@ class TrainInstruction:
         except Exception:
             logger.warning("the strategy needs the replies that padsum masks, so its first configuration stays")
             return {}
-        return {} if message is None else _copy_configs(message)
+        return {} if message is None else copy_configs(message)
+
+
+def _subtract_configs(configs: Configs, other_configs: Configs) -> Configs:
+    """Return the records and values of `configs` that `other_configs` lack."""
+    differences = {
+        name: {key: value for key, value in config.items() if other_configs.get(name, {}).get(key) != value}
+        for name, config in configs.items()
+    }
+    return {name: values for name, values in differences.items() if values or name not in other_configs}
 
 
 def capture_instruction(server_app: Any, run_config: Mapping[str, Any]) -> TrainInstruction:
     message, strategy_call = capture_train_message(server_app, run_config)
     key, arrays = _get_only_arrays(message, "the ServerApp's train message")
-    return TrainInstruction(arrays, key, _copy_configs(message), message.metadata.message_type, strategy_call)
-
-
-def _copy_configs(message: Message) -> Configs:
-    return {name: dict(record) for name, record in message.content.config_records.items()}
+    return TrainInstruction(arrays, key, copy_configs(message), message.metadata.message_type, strategy_call)
 
 
 def check_train_function(app: ClientApp, message_type: str | None = None) -> None:

@@ -7,6 +7,7 @@ import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any, Final, NoReturn
 
@@ -77,13 +78,17 @@ class _RecordingGrid:
 
 @dataclass(frozen=True)
 class StrategyCall:
-    """The arguments of a strategy's first `configure_train`. `given_values` are those of `config` before the call."""
+    """The arguments of a strategy's first `configure_train`. `given_values` are those of `config` before the call.
+
+    `returned_configs` are those of its first message, before the server's own loop has added to them.
+    """
 
     strategy: Any
     server_round: int
     arrays: Any
     config: Any
     given_values: Mapping[str, Any]
+    returned_configs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
 
     def configure_later_round(self, round_count: int) -> Message | None:
         """Return the message of `round_count` rounds later. The strategy keeps its state, so call this only once."""
@@ -99,6 +104,10 @@ class StrategyCall:
                 for server_round in range(self.server_round + 1, last_round):
                     list(strategy.configure_train(server_round, self.arrays, self.config, grid))
             return next(iter(strategy.configure_train(last_round, self.arrays, self.config, _RecordingGrid())), None)
+
+
+def copy_configs(message: Message) -> dict[str, dict[str, Any]]:
+    return {name: dict(record) for name, record in message.content.config_records.items()}
 
 
 def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> tuple[Message, StrategyCall | None]:
@@ -123,11 +132,15 @@ def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
             return value
 
         def configure_train(*arguments: Any, **options: Any) -> Any:
+            call = None
             # A method with `**options` has no signature that orders them.
             with suppress(TypeError, ValueError):
                 server_round, arrays, config = inspect.signature(value).bind(*arguments, **options).args[:3]
-                calls.append(StrategyCall(strategy, server_round, arrays, config, dict(config or {})))
-            return value(*arguments, **options)
+                calls.append(call := StrategyCall(strategy, server_round, arrays, config, dict(config or {})))
+            first_messages = list(islice(messages := value(*arguments, **options), 1))
+            if call and first_messages:
+                call.returned_configs.update(copy_configs(first_messages[0]))
+            return chain(first_messages, messages) if isinstance(messages, Iterator) else messages
 
         return configure_train
 
