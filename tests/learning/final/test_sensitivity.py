@@ -15,6 +15,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_weights
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
 
 ROW_COUNT = 40_000
@@ -113,6 +114,20 @@ def test_job_of_format_6_keeps_the_thresholds_of_0_5_0():
     values = 40 * build_final_values(logits, labels, np.ones(ROW_COUNT), 3.3, get_calibration_thresholds(6)[None])
     (calibration,) = fit_calibration(FinalEvaluation(1, 1, FinalSum(1, 40, values.astype("<f4").tobytes(), 1.35)))
     assert calibration.thresholds == pytest.approx((-1.1167, -1.8021), abs=1e-3)
+
+
+def test_noise_alone_removes_no_calibration():
+    logits, labels = draw_logits("normal")
+    assert None not in calibrate_logits(10 * logits - 12, labels, 3 * DEFAULT_DEVIATION, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the margin for the noise exceeds the share of 0.1")
+def test_sensitive_threshold_rarely_flags_every_image_under_strong_noise():
+    logits, labels = draw_logits("normal")
+    thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, 3 * DEFAULT_DEVIATION, 60) if item]
+    assert len(thresholds) > 50
+    with mark_known_issue():
+        assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
 
 
 def test_logits_below_the_measured_range_get_no_calibration():

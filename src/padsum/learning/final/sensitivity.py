@@ -20,6 +20,7 @@ _MIN_SHARE_DEVIATION: Final = 1e-3
 # concentration, which allows for scores that crowd at one end of the bin.
 _BIN_CONCENTRATION: Final = 2
 _SUBDIVISION_COUNT: Final = 32
+_OUT_OF_RANGE_DEVIATIONS: Final = 3
 
 
 def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: Values) -> float | None:
@@ -34,7 +35,9 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: 
     bin_variances = bin_masses**2 * fractions * (1 - fractions) / (_BIN_CONCENTRATION + 1)
     deviations = np.sqrt(np.interp(positions, indices, variances) + bin_variances)
     upper_bounds = np.maximum.accumulate(np.interp(positions, indices, shares) + deviations)
-    if upper_bounds[0] > 1 - TARGET_SENSITIVITY:
+    # If only the margin for strong noise is below all edges, the lowest is the threshold, and the calibration stays.
+    lowest_share = max(fitted_shares[0], shares[0] - _OUT_OF_RANGE_DEVIATIONS * deviations[0])
+    if min(upper_bounds[0], lowest_share) > 1 - TARGET_SENSITIVITY:
         return None
     return float(np.interp(1 - TARGET_SENSITIVITY, upper_bounds, np.interp(positions, indices, edges)))
 
