@@ -9,6 +9,7 @@ from padsum.datasets.dataset import DataError, load_dataset
 from padsum.datasets.partition import write_partition
 from padsum.datasets.summary import describe_dataset
 from tests.support.images import draw_image, encode_dicom, write_images
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 FEMALE, MALE, PA, AP, LATERAL, UNKNOWN = 0, 1, 0, 1, 2, -1
 
@@ -280,3 +281,27 @@ def test_unit_in_a_name_without_separators_or_in_a_type_is_not_read_as_years(tmp
     with pytest.raises(DataError, match="--age-unit"):
         import_table(tmp_path, "AGEATEXAMMONTHS", ["30", "66"], age_column="AGEATEXAMMONTHS")
     assert import_archive(tmp_path, {"age": np.array([30, 66], "m8[M]")}).source.attributes[:, 1].tolist() == [2, 5]
+
+
+@pytest.mark.parametrize(
+    ("meaning", "view"),
+    [
+        ("Recumbent", UNKNOWN),
+        ("posterior-anterior", PA),
+        ("anterior-posterior", AP),
+        ("Posteroanterior projection", PA),
+    ],
+)
+def test_code_meaning_in_a_table_excludes_no_frontal_image(tmp_path, meaning, view):
+    header = "ViewPosition;ViewCodeSequence_CodeMeaning"
+    assert import_table(tmp_path, header, ["PA;", f";{meaning}"], assume_view="frontal")[0][1][2] == view
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an unknown wording counts as another view")
+def test_code_meaning_in_another_language_does_not_override_the_view_position(tmp_path):
+    write_dicom_files(tmp_path, *[{"ViewPosition": "PA"}] * 2)
+    table = "file;patient;mass;ViewCodeSequence_CodeMeaning\n0.png;a;1;PA\n1.png;b;0;Thorax pa stehend"
+    (tmp_path / "images" / "labels.csv").write_text(table)
+    source = api.import_data(tmp_path / "images", tmp_path / "dataset", views="frontal").source
+    with mark_known_issue():
+        assert source.labels.tolist() == [[1], [0]]

@@ -11,10 +11,10 @@ from padsum.datasets.source import SourceOptions
 
 # Includes the defined terms of DICOM's ViewPosition (PS3.3 C.8.1.1) and PadChest's projections.
 _VIEWS_BY_NAME: Final = {
-    **dict.fromkeys(("pa", "p_a", "posteroanterior", "postero_anterior"), "pa"),
-    **dict.fromkeys(("ap", "a_p", "anteroposterior", "antero_posterior"), "ap"),
+    **dict.fromkeys(("pa", "p_a", "posteroanterior", "postero_anterior", "posterior_anterior"), "pa"),
+    **dict.fromkeys(("ap", "a_p", "anteroposterior", "antero_posterior", "anterior_posterior"), "ap"),
     **dict.fromkeys(("lateral", "lat", "l", "ll", "rl"), "lateral"),
-    **dict.fromkeys(UNKNOWN_NAMES, ""),
+    **dict.fromkeys((*UNKNOWN_NAMES, "recumbent"), ""),  # MIMIC-CXR has that posture in place of a view.
 }
 # A 0 in a column `frontal` or `lateral` only rules views out.
 _EXCLUDED_VIEWS: Final = {"not_frontal": {"frontal", "pa", "ap"}, "not_lateral": {"lateral"}}
@@ -27,6 +27,7 @@ _RADIOGRAPH_MODALITIES: Final = {*_PROJECTION_MODALITIES, "OT", "SC", ""}  # Con
 def normalize_view(text: str) -> str:
     """Return one of VIEW_NAMES, the name of another view, or "" if the view is unknown."""
     name = "_".join(word for word in normalize_name(text).split("_") if word not in _POSTURE_WORDS)
+    name = name.removesuffix("_projection")
     return _VIEWS_BY_NAME.get(name, name)
 
 
@@ -62,7 +63,7 @@ def describe_filter_problem(header: ImageHeader, options: SourceOptions) -> str 
     if is_view_undecided(header.view, options):
         return (
             f"its view is {header.view or 'unknown'}; --view needs it from a column (--view-column) or DICOM's "
-            f"ViewPosition{'' if header.view else ', or declared with --assume-view'}"
+            f"ViewPosition{'' if header.view == 'frontal' else ', or declared with --assume-view'}"
         )
     return describe_header_problem(header, options)
 
