@@ -121,6 +121,17 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [cpu-structure](decisions/cpu-structure.md) | Wakeups, key calls and the leader's thread; why 33 ms per update is out of reach |
 | | [losses-against-0.4.0](decisions/losses-against-0.4.0.md) | Why `field_network` and `crashes` had become slower |
 | | [figures-0.5](decisions/figures-0.5.md), [figures-0.4](decisions/figures-0.4.md) | Every timed run of 0.5.0; the figures of earlier releases |
+| 0.6.0 | [catch-up-before-the-vote](decisions/catch-up-before-the-vote.md) | A replica catches up before it votes |
+| | [cost-of-the-0.6-fixes](decisions/cost-of-the-0.6-fixes.md) | What the fixes of 0.6.0 cost |
+| | [flow-control](decisions/flow-control.md) | Flow control and order on shared connections |
+| | [job-error-boundaries](decisions/job-error-boundaries.md) | Where a job's error ends |
+| | [link-rates.](decisions/link-rates.svg) | xml version="1.0" encoding="utf-8" standalone="no"?> |
+| | [patient-aliases](decisions/patient-aliases.md) | Recognizing the hashes of 0.5.0 after a change of the spelling rule |
+| | [queued-jobs-after-recovery](decisions/queued-jobs-after-recovery.md) | Queued jobs after a recovery |
+| | [repeated-statistic](decisions/repeated-statistic.md) | A lost feature statistic comes from the sites' models, or from the same sum |
+| | [shared-data-sets](decisions/shared-data-sets.md) | Several ledgers in one data set |
+| | [unlisted-findings](decisions/unlisted-findings.md) | Comparing the meaning of labels without reading records |
+| | [check-of-budgets](decisions/check-of-budgets.md), [check-of-calibration-flower-and-import-fixes](decisions/check-of-calibration-flower-and-import-fixes.md), [check-of-imports-and-counts](decisions/check-of-imports-and-counts.md), [check-of-job-log](decisions/check-of-job-log.md), [check-of-models-and-figures](decisions/check-of-models-and-figures.md), [check-of-recovery](decisions/check-of-recovery.md), [check-of-repeats-and-consent](decisions/check-of-repeats-and-consent.md), [check-of-replication](decisions/check-of-replication.md), [check-of-site-decisions](decisions/check-of-site-decisions.md), [check-of-stalls](decisions/check-of-stalls.md) | Checks of the fixes and of changed tests, by models that did not write them |
 
 ## Switches that are off by default
 

@@ -22,17 +22,23 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [`export --best` on small validation splits](best-version-on-small-splits.md)
 - [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
 - [A burst of connections at one port ended handshakes at another](burst-at-one-port-ended-handshakes.md)
+- [The cache held an unkeyed hash of each DICOM patient ID](cache-held-unkeyed-patient-ids.md)
 - [An entry whose write had been cancelled was overwritten without a copy](cancelled-write-was-not-archived.md)
 - [The simulation's checker forgot rounds that a recovery had kept](checker-forgot-saved-rounds.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
+- [After a clock was set back, an old bundle forgot a refusal](clock-step-forgot-refusal.md)
+- [A table's code meaning excluded frontal images](code-meaning-excluded-frontal-images.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)
 - [`bronchopneumonia` was a negative for pneumonia](compound-finding-was-negative.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
+- [The continuation after a recovery did not name its epsilon](continuation-hid-lost-epsilon.md)
 - [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
 - [A job update left a stale control variate](control-variates-after-update.md)
 - [Costs that only a hospital's own ledger had](costs-lost-with-a-ledger.md)
+- [A count read another data set, and counted hospitals below the limit](count-of-other-data-and-partial-answers.md)
+- [Damage that made a computation raise was not named](damage-behind-an-exception.md)
 - [One damaged log entry blocked every export from a backup](damaged-backup-blocked-every-export.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
 - [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
@@ -43,10 +49,13 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
 - [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
 - [Damaged lossless JPEG data in a DICOM file was accepted](damaged-lossless-jpeg.md)
+- [A damaged patient record let an import move patients](damaged-patient-record.md)
 - [A damaged PNG file was accepted](damaged-png.md)
 - [One flipped bit in an old line of `sent.jsonl` kept a site from starting](damaged-sent-line-stopped-a-site.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
+- [A data set that was damaged under a running daemon entered every round](data-set-damaged-under-the-daemon.md)
+- [A site sent the statistic after refusing it, and stored an unapproved revision](decisions-asked-too-early.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
 - [A key device for an added hospital blocked changes of the servers](device-of-added-hospital-blocked-moves.md)
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
@@ -56,23 +65,35 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
 - [A damaged JPEG precision in a DICOM file gave wrong pixels or a crash](dicom-jpeg-precision.md)
 - [A DICOM file with `Rows` and `Columns` swapped was imported sheared](dicom-rows-and-columns-swapped.md)
+- [One flipped bit in `Columns` gave a sheared image](dicom-width-beside-a-black-border.md)
 - [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
+- [Discarding a job hid earlier jobs without privacy](discarded-job-hid-unprotected-jobs.md)
+- [Discarding a job charged every hospital for all earlier jobs](discarded-job-lost-participation.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
 - [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
+- [A draining queue kept the model of every finished job](draining-queue-keeps-models.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [A lack of memory in the encoder crashed the process](encoder-crashes-without-memory.md)
 - [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
 - [One wrong byte in the only newest log cost all later rounds](entries-behind-a-damaged-frame.md)
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
+- [etcd's certificate hid that its coordinator's was expiring](etcd-certificate-hid-an-expiry.md)
+- [After a failure of etcd, rounds waited for absent hospitals](etcd-failure-awaited-absent-hospitals.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
+- [An evaluation ran other code than the model's](evaluation-with-other-module-code.md)
 - [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
 - [A valid read-only operator hid another's expired certificate](expired-operator-beside-read-only.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
+- [A model's own job started again without privacy](exported-job-lost-its-privacy.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A failed disk beside a returning coordinator stopped the rounds (open in part)](failed-disk-beside-an-excluded-replica.md)
+- [A holder that failed after the list lost every round](failed-holder-loses-every-round.md)
+- [A job that the leader had paused for an error left the status healthy](failed-job-leaves-status-healthy.md)
+- [`--set trainer_options.augment=False` was true](false-was-a-true-text.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
 - [A column of findings was ignored as history](finding-column-taken-for-history.md)
 - [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
@@ -83,8 +104,11 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [One Flower client served a whole job](flower-client-reused.md)
 - [Replaced Flower clients stayed in memory](flower-clients-stayed-in-memory.md)
 - [A `get_parameters` that takes only keywords failed `job start`](flower-keyword-config.md)
+- [A Flower app lost what the server's loop adds to a message](flower-loop-values-were-lost.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [A Flower app's round number stayed 1](flower-round-number-stayed-one.md)
+- [Some Flower strategies got other configurations than under Flower](flower-schedules-differed.md)
 - [A Flower client's scores can depend on its training records](flower-scores-depend-on-training-records.md)
 - [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
@@ -100,7 +124,9 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
+- [The import misread further spellings of a view or an age](further-spellings-of-views-and-ages.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
+- [Reports and exports called a given model private](given-model-called-private.md)
 - [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
 - [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
@@ -109,16 +135,24 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [Removing too many hubs stopped all rounds](hub-cannot-be-replaced.md)
 - [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
+- [A fine-tuned CLIP or SigLIP classifier was refused](hugging-face-classifier-refused.md)
+- [Some Hugging Face backbones got other pixel values than their processor's](hugging-face-pixel-values.md)
+- [A model on a BEiT backbone trained, but had no ONNX export](hugging-face-position-bias-export.md)
 - [A leader's hung disk and a dead follower paused the rounds](hung-leader-with-a-dead-follower.md)
 - [A server with a hung write did not exit on SIGTERM](hung-write-blocks-the-exit.md)
+- [One record could make a plug-in's failure public](import-error-revealed-record.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
 - [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
 - [A new leader awaited an inherited round's silent holders](inherited-round-awaited.md)
+- [A plug-in whose import extends the search path counted as not installed](installed-plug-in-was-refused.md)
 - [An interrupted upload started again](interrupted-uploads.md)
 - [A new leader ignored the interval](interval-after-leader-change.md)
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
+- [A job update at a new leader removed a saved round from the model](job-change-undoes-inherited-round.md)
+- [One job's error crashed every leader in turn](job-error-crashes-every-leader.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [A job without a model stayed current at the sites](job-without-model-stays-current-at-sites.md)
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
 - [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
@@ -129,14 +163,23 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
+- [A follower that lagged during a job update could never load that job](lagging-follower-never-loads-job.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
-- [A site stored its last model version after 60 s instead of 10](late-site-model.md)
+- [Large logits gave too low an AUC](large-logits-tied.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
+- [A site that was down while 33 jobs ended never got its last model](last-model-of-an-evicted-job.md)
+- [An old bundle that returned late had no budget to count for a lost job](late-old-bundle-had-no-budget-to-count.md)
+- [A site stored its last model version after 60 s instead of 10](late-site-model.md)
 - [A leader without a model ignored the hospitals' log entries](leader-without-model-ignored-hospitals.md)
+- [0000001A and 1a had a lifetime budget each](leading-zeros-gave-second-budget.md)
 - [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
 - [A site showed a lifetime epsilon of 0 after a job without privacy](lifetime-epsilon-without-privacy.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
+- [A list of prevalences gave every label the last one](list-of-prevalences.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
+- [A private job accepted a loss from a site's own labels](loss-from-a-sites-own-labels.md)
+- [One outage or restore lost the feature statistic for all later jobs](lost-feature-statistic.md)
+- [One job's lost file stopped every backup, and kept the status critical](lost-model-stops-backups.md)
 - [`padsum recover` showed no extent of a loss that ended with a pause](lost-pause-hid-lost-rounds.md)
 - [A recovery undid a lowered epsilon](lost-revision.md)
 - [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
@@ -144,6 +187,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A resumed snapshot of a hospital's memory repeated its pads](memory-snapshots.md)
 - [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
+- [A model file chose the code that `job start` ran](model-file-named-the-code.md)
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
 - [Errors for `squeeze()` and recurrent layers named no cause](module-errors-without-a-cause.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
@@ -153,16 +197,21 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
 - [`pneumonia; ruled out` was a positive](negation-as-list-item.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
+- [A finding with a row in the map still became a wrong negative](negatives-despite-a-row-in-the-map.md)
+- [Another backbone skipped the check for new pseudonyms](new-backbone-skipped-stable-id-check.md)
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
 - [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
 - [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
-- [Discarding a job charged every hospital for all earlier jobs](discarded-job-lost-participation.md)
-- [Discarding a job hid earlier jobs without privacy](discarded-job-hid-unprotected-jobs.md)
-- [A recovery refused a later model than it had listed](recovery-refused-a-later-model.md)
-- [A restart during a recovery forgot the accepted loss](restart-forgot-the-accepted-loss.md)
+- [Under strong noise, the sensitive threshold flagged every image](noise-margin-flagged-every-image.md)
+- [Noise alone removed a label's calibration](noise-removed-a-calibration.md)
+- [A NumPy number among the job keys ended in a traceback](numpy-setting-crashed.md)
+- [An old bundle and a recovery together forgot a job's cost](old-bundle-and-recovery-forget-a-job.md)
+- [A site with an old bundle forgot a job that the restored log had as queued](old-bundle-forgets-a-queued-job.md)
+- [An old bundle forgot a refusal, and that the site had left](old-bundle-forgot-refusals.md)
 - [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
+- [Two allowed versions of msgspec broke rounds and the authority](old-msgspec-was-allowed.md)
 - [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
 - [One site's hung disk stopped all rounds on key devices](one-direction-hid-a-stopped-link.md)
 - [Status 429 on one site's links stopped all rounds](one-link-paused-a-device.md)
@@ -177,6 +226,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [Another spelling of a patient ID spent a second budget](patient-spelling-changes-split.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
+- [Permuted DICOM pseudonyms passed with a new backbone](permuted-pseudonyms-passed-with-new-backbone.md)
 - [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
 - [`padsum plan` approved links on which the first training round never opened](plan-omitted-the-first-field.md)
 - [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
@@ -193,8 +243,10 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An earlier job's lost model made every prune fail](prune-after-a-lost-model.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
 - [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
+- [The check for new pseudonyms missed DICOM headers and damaged imports](pseudonym-check-had-two-gaps.md)
 - [The advised `member publish` did not publish a removal](publish-from-an-outdated-bundle.md)
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
+- [A queued job that had run since the backup survived a recovery](queued-job-runs-again-after-recovery.md)
 - [A note that starts with a quoted word was refused](quoted-word-refused.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
@@ -204,34 +256,49 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [`padsum recover` returned to an earlier model than it had listed](recover-returned-to-an-unlisted-model.md)
 - [`padsum recover` waited silently for a hung disk](recover-waited-for-a-hung-disk.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
+- [The advice of a recovery exported the earlier model](recovery-advice-exports-earlier-model.md)
 - [A recovery to before centering degraded the whole job](recovery-before-centering.md)
 - [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
+- [A recovery refused a later model than it had listed](recovery-refused-a-later-model.md)
 - [A recovery replaced a site's finished model with an earlier one](recovery-replaces-site-model.md)
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
 - [After `site leave`, `site refuse` refused an earlier job](refusal-after-leaving.md)
+- [A refusal listed a site's findings](refusal-listed-findings.md)
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
 - [A coordinator whose dials were refused lost its leader several times a second](refused-dials-hid-a-leader.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
+- [A rehearsal took a running site's budget](rehearsal-took-budget-of-running-site.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
 - [A rejected row of `--metadata` was dropped](rejected-metadata-row.md)
 - [A site that had joined again refused the running job after an upgrade](rejoined-site-refused-after-upgrade.md)
 - [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
 - [`member remove` did not say that too few hubs remain](removal-of-too-many-hubs.md)
+- [Removing absent hospitals verified an old log](removal-verified-old-log.md)
+- [The removal of one hospital let a queued job run again after a recovery](removed-hospital-lets-queued-job-run-again.md)
+- [A repeated statistic sent values that the site had withdrawn](repeat-sent-withdrawn-values.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
+- [A repeated growth ignored a corrected request](repeated-growth-ignored-a-request.md)
 - [Repeated key offers filled a slow line](repeated-key-offers.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
+- [A replaced authority lost its passphrase](replacement-dropped-the-passphrase.md)
 - [A running replica ignored a leader of a lower generation](replica-of-a-forgotten-generation.md)
+- [A replica voted without its blobs, and with a peer's unverified state](replica-voted-without-its-blobs.md)
 - [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
 - [The report counted rounds that a recovery had discarded](report-counted-discarded-rounds.md)
+- [The report of a queued job ended in a traceback](report-of-a-queued-job.md)
 - [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
+- [Reports after a restore described models that were lost](reports-on-lost-models-after-restore.md)
 - [A full coordinator could not follow a prune if a checkpoint exceeded its reserve](reserve-smaller-than-a-checkpoint.md)
+- [A change of the number of coordinators left saved rounds on too few disks](resizing-left-rounds-on-too-few-disks.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
 - [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
+- [A restart during a recovery forgot the accepted loss](restart-forgot-the-accepted-loss.md)
 - [A rolling restart paused the rounds for seconds](restart-left-no-etcd-member-answering.md)
-- [A rolling restart ended at one unanswered poll, and ignored a failed etcd member](rolling-restart-health-checks.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
+- [A requested restart took a late heartbeat for a sign of life](restart-trusted-a-late-heartbeat.md)
 - [A coordinator's restart waited for another's catch-up](restart-waited-for-a-joiner.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
+- [A restarted hospital with over 256 MiB of models never rejoined](restarted-hospital-never-rejoins.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
 - [A restore omits the intact models from before a prune](restore-omits-checkpoints-before-a-prune.md)
 - [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
@@ -241,11 +308,14 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [A recovered job resumed without a privacy budget](resumed-job-without-budget.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
+- [A return from a spare bundle forgot the spare's uploads](return-from-spare-forgot-its-uploads.md)
 - [`site review` did not mark changed `views` or `label_map`](review-omitted-changed-views.md)
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [A rolling restart ended at one unanswered poll, and ignored a failed etcd member](rolling-restart-health-checks.md)
 - [A change of the roster cost a round, and its repetition waited for one](roster-change-cost-a-round.md)
+- [A roster change hid the difference between two cohorts without privacy](roster-change-hid-cohort-difference.md)
 - [A server confirmed a roster before it had stored it](roster-confirmed-before-its-write.md)
 - [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
@@ -263,13 +333,21 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
 - [A second upgrade stalled](second-upgrade-stalled.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
+- [The sensitive threshold flagged nearly every image, or missed tied positives](sensitive-threshold-flagged-everything.md)
+- [The sensitive threshold missed twice as many cases as stated](sensitive-threshold-missed-its-target.md)
+- [Some valid settings could not be signed or sent](settings-that-no-message-holds.md)
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
 - [A restored device's short replay masked two updates](shifted-replay.md)
+- [A shrinking trusted files that no one had read](shrinking-trusted-unread-files.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
 - [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
 - [Simulated hospitals shared one process](simulated-hospitals-shared-a-process.md)
+- [`simulate_job` ignored `hospital_ids`](simulation-ignored-the-cohort.md)
+- [The simulation could not see a replica without its aggregates](simulation-missed-deferred-copies.md)
 - [A second simulation trained a module's old code](simulation-of-an-edited-module.md)
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
+- [A site listed a finished job as stopped](site-called-a-finished-job-stopped.md)
+- [A site's commands took an earlier job than its current one](site-commands-took-earlier-job.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
 - [One slow key server of four nearly stopped training](slow-key-server-readmitted.md)
@@ -280,6 +358,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
 - [With key devices, overlapping rounds were planned with key that was gone](small-pads-overdrew-buffers.md)
+- [A spare bundle started with a new lifetime budget](spare-bundle-reset-lifetime-budget.md)
 - [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
@@ -288,17 +367,27 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
+- [A stalled holder in a plan with the fewest holders stopped a job](stalled-holder-of-smallest-plan.md)
+- [A daemon that started during a site command exited](start-during-a-site-command.md)
+- [The import ignored what a file said about sex, age and view](stated-sex-age-and-view-ignored.md)
+- [After a restart, a waiting job gave up on a statistic that was about to be saved](statistic-of-an-unloaded-job.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
 - [A stray quote split a cell, and positives became negatives](stray-quote-split-a-cell.md)
 - [The status was healthy although stricter sites would refuse the round](stricter-policy-looked-healthy.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
+- [A key server's crash stopped a waiting study](study-stopped-by-a-key-server-fault.md)
+- [TensorBoard omitted the setting in which two runs differ](tensorboard-omitted-a-setting.md)
+- [One job's model or responses stopped all other jobs](transfer-delays-other-jobs.md)
 - [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
+- [Two federations each spent a site's lifetime budget, and ended each other's jobs](two-federations-exceeded-lifetime-budget.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
 - [`job update` refused to sign or convert an unchanged job](unchanged-update-refused.md)
+- [Findings that are no label became negatives](unconfirmed-negatives.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
 - [The two ends of a link expired its key at different times](unequal-key-ages.md)
 - [One run on the X-rays had an AUC of 0.889](unexplained-low-auc.md)
+- [Hospitals that had missed the last rounds verified an old log](uninvolved-hospitals-verified-old-log.md)
 - [`padsum plan` read the column `KeyRateKbps` as bytes per second](unit-inside-a-header-word.md)
 - [Unlabelled images became positive for class 0](unlabelled-class-index.md)
 - [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
@@ -309,16 +398,20 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [An updated job lost its best version or its test](updated-job-loses-best.md)
+- [After an upgrade whose last job was stopped, no hospital connected](upgrade-after-stopped-job.md)
 - [After an upgrade, the status omitted what a recovery of 0.3.0 had lost](upgrade-hid-lost-epsilon.md)
 - [An upgraded job resumed without the sites that knew its lost rounds](upgrade-resumed-without-witnesses.md)
 - [The upgrade's steps excluded a site from the running job](upgrade-steps-excluded-a-site.md)
 - [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
 - [The upgrade's job update was refused while a coordinator was down](upgrade-without-one-coordinator.md)
+- [The log attributed an upload to a later import](upload-is-attributed-to-later-import.md)
 - [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
 - [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
+- [`verify` said "held" without the hospitals' records](verify-held-without-records.md)
 - [`padsum verify --merge` missed a key ID that servers on two machines had delivered](verify-missed-a-key-from-two-machines.md)
 - [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
 - [The hospitals' veto was ignored after a key replacement](veto-under-a-replaced-key.md)
 - [The way back stalled, and readmitted a removed hospital](way-back-steps.md)
+- [A recovery started a queued job that had been lowered or cancelled](withdrawn-queued-job-runs-after-recovery.md)
 - [A lying leader could withhold a revocation](withheld-revocation.md)

@@ -15,7 +15,6 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_weights
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
 
 ROW_COUNT = 40_000
@@ -121,13 +120,11 @@ def test_noise_alone_removes_no_calibration():
     assert None not in calibrate_logits(10 * logits - 12, labels, 3 * DEFAULT_DEVIATION, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the margin for the noise exceeds the share of 0.1")
 def test_sensitive_threshold_rarely_flags_every_image_under_strong_noise():
     logits, labels = draw_logits("normal")
     thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, 3 * DEFAULT_DEVIATION, 60) if item]
     assert len(thresholds) > 50
-    with mark_known_issue():
-        assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
+    assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
 
 
 def test_logits_below_the_measured_range_get_no_calibration():

@@ -1,7 +1,7 @@
 """The threshold of a given sensitivity, from the positives' measured curve. See journal/decisions/calibration.md.
 
 The curve's difference from a smooth fit is a Gaussian process, so the result follows the measurement as far as the
-noise allows. It is lowered by one standard deviation of its sensitivity.
+noise allows. It is lowered by one standard deviation of its sensitivity, up to a limit.
 """
 
 from typing import Final
@@ -16,6 +16,9 @@ _CENTRAL_MISFIT: Final = 0.15
 _TAIL_MISFIT: Final = 0.01
 _CORRELATION_LENGTH: Final = 5  # In thresholds.
 _MIN_SHARE_DEVIATION: Final = 1e-3
+_MAX_NOISE_MARGIN: Final = 0.04  # A margin near 1 - TARGET_SENSITIVITY would flag every image.
+# At this noise per share, the measured curves and the fit count equally for where the scores lie.
+_UNINFORMATIVE_DEVIATION: Final = 0.2
 # How a bin's mass is spread is unknown. The share below a point has the variance of a Dirichlet process with this
 # concentration, which allows for scores that crowd at one end of the bin.
 _BIN_CONCENTRATION: Final = 2
@@ -33,10 +36,10 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: 
     positions = np.linspace(0, indices[-1], indices[-1] * _SUBDIVISION_COUNT + 1)
     fractions, bin_masses = positions % 1, np.append(np.diff(shares), 0)[positions.astype(int)]
     bin_variances = bin_masses**2 * fractions * (1 - fractions) / (_BIN_CONCENTRATION + 1)
-    deviations = np.sqrt(np.interp(positions, indices, variances) + bin_variances)
+    deviations = np.sqrt(np.minimum(np.interp(positions, indices, variances), _MAX_NOISE_MARGIN**2) + bin_variances)
     upper_bounds = np.maximum.accumulate(np.interp(positions, indices, shares) + deviations)
     # If only the margin for strong noise is below all edges, the lowest is the threshold, and the calibration stays.
-    lowest_share = max(fitted_shares[0], shares[0] - _OUT_OF_RANGE_DEVIATIONS * deviations[0])
+    lowest_share = max(fitted_shares[0], shares[0] - _OUT_OF_RANGE_DEVIATIONS * np.sqrt(variances[0]))
     if min(upper_bounds[0], lowest_share) > 1 - TARGET_SENSITIVITY:
         return None
     return float(np.interp(1 - TARGET_SENSITIVITY, upper_bounds, np.interp(positions, indices, edges)))
@@ -44,7 +47,9 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: 
 
 def _estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:
     """Return the posterior means, made monotone, and the variances of the positives' shares."""
-    mixture, indices = make_monotone(curves.shares.mean(axis=0)), np.arange(len(fitted_shares))
+    measured_weight = 1 / (1 + (curves.share_deviations[1] / _UNINFORMATIVE_DEVIATION) ** 2)
+    mixture = measured_weight * make_monotone(curves.shares.mean(axis=0)) + (1 - measured_weight) * fitted_shares
+    indices = np.arange(len(fitted_shares))
     misfits = 2 * _CENTRAL_MISFIT * np.sqrt(mixture * (1 - mixture)) + _TAIL_MISFIT
     distances = np.abs(indices[:, None] - indices) / _CORRELATION_LENGTH
     prior = np.outer(misfits, misfits) * (1 + distances) * np.exp(-distances)  # Matern's kernel of order 3/2.
