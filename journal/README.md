@@ -125,7 +125,6 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [cost-of-the-0.6-fixes](decisions/cost-of-the-0.6-fixes.md) | What the fixes of 0.6.0 cost |
 | | [flow-control](decisions/flow-control.md) | Flow control and order on shared connections |
 | | [job-error-boundaries](decisions/job-error-boundaries.md) | Where a job's error ends |
-| | [link-rates.](decisions/link-rates.svg) | xml version="1.0" encoding="utf-8" standalone="no"?> |
 | | [patient-aliases](decisions/patient-aliases.md) | Recognizing the hashes of 0.5.0 after a change of the spelling rule |
 | | [queued-jobs-after-recovery](decisions/queued-jobs-after-recovery.md) | Queued jobs after a recovery |
 | | [repeated-statistic](decisions/repeated-statistic.md) | A lost feature statistic comes from the sites' models, or from the same sum |

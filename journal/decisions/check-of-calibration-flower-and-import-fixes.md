@@ -11,7 +11,7 @@ and has 0.904 to 0.909 without noise. The specificity is 0.46 for logits near 0,
 **Imports.** 22 small imports ran under both releases: indicator columns, CheXpert's and MIMIC-CXR's columns, deflated, implicit and compressed DICOM, ages, and second columns with several rows per image.
 The other differences were intended, or came from a table that contradicts another source. With 0 in both `frontal` and `lateral`, `--assume-view lateral` still declares the image lateral, as in 0.5.0.
 
-**Only read, with their tests run:** the refusal of an export's job, the refusal of a translated source, and the verification after an exception. No fault was found. Nothing here ran on a live federation.
+**Only read, with the tests of the first two run:** the refusal of an export's job, the refusal of a translated source, and the verification after an exception. No fault was found. Nothing here ran on a live federation.
 
 **Changed tests.** Both of `d8d45466` are as strict as before. The health reply is still compared whole, and has `cluster_version` because that now differs from its omitted default.
 The resizing tests' replicas get `deferred_entry_count=0`, so that the saved index alone still decides. The mixed releases' test still needs exit code 0.

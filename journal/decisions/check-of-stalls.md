@@ -18,3 +18,5 @@ Hospitals and leaders under a memory limit went on once it was lifted. Limits du
 | `test_links.py` | As strict: it still fixes the positions of both small messages, and the heartbeat is now earlier |
 | `test_model_failure.py`, `scripting.py` | As strict: the assertions are unchanged. The first needs the boundaries that it tests, and the second follows a new effect type and host method |
 | The fixture that makes every exception fatal | As strict as before within the test's process. It does not reach the daemons of `tests/cluster`, where a defect that used to end a daemon can now pass as a declined round. Those tests do not search the logs for it |
+
+**A later verdict,** by a model that wrote neither the test nor its change: `test_closed_lists.py` now waits until a round, instead of the job, has the upload's import ID. That is the same event, and its assertions are unchanged.
