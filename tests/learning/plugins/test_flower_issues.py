@@ -9,8 +9,11 @@ from padsum.errors import ConfigError
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import TrainerError
 from padsum.operations.jobs import build_job
-from tests.learning.plugins.test_flower_app import CONFIG_CLIENT, CONTEXT, GRID_SERVER, SCHEDULING_SERVER, write_project
 from tests.support.known_issues import KnownIssueError
+
+pytest.importorskip("flwr")
+
+from tests.learning.plugins.test_flower_app import CONFIG_CLIENT, CONTEXT, GRID_SERVER, SCHEDULING_SERVER, write_project
 
 OWN_START = """
     def start(self, grid, arrays, evaluate_fn, **options):
