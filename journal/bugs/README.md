@@ -104,6 +104,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [One Flower client served a whole job](flower-client-reused.md)
 - [Replaced Flower clients stayed in memory](flower-clients-stayed-in-memory.md)
 - [A `get_parameters` that takes only keywords failed `job start`](flower-keyword-config.md)
+- [A value that a Flower server's loop removes came back in later rounds](flower-loop-removal-was-undone.md)
 - [A Flower app lost what the server's loop adds to a message](flower-loop-values-were-lost.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)

@@ -17,3 +17,5 @@ The chosen pair is the one among six that met all existing tests, two of which a
 **Cost.** With many labels, one threshold in four misses 0.9. The report gives its measured sensitivity.
 
 **Test.** `test_sensitive_threshold_rarely_flags_every_image_under_strong_noise`.
+
+**Open.** A further check, by a model, found that 31 of 84 thresholds miss 0.9 with 14 labels and a quarter of subtle positives (0.5.0: 77). For scores after a sigmoid, 23% flag every image at the default noise, which has an expected failure.

@@ -15,6 +15,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_weights
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
 
 ROW_COUNT = 40_000
@@ -150,3 +151,11 @@ def test_job_with_large_logits_reports_the_figures_of_its_model():
     for name, threshold in zip(("balanced", "sensitive"), weights.calibration[0].thresholds, strict=True):
         expected = np.mean(test[dataset.test.labels == 1] >= threshold)
         assert metrics.estimates[f"{name}_sensitivity"].value == pytest.approx(expected, abs=0.005)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides where the crowded scores begin")
+def test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid():
+    logits, labels = draw_logits("sigmoid")
+    thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, DEFAULT_DEVIATION, 60)]
+    with mark_known_issue():
+        assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1

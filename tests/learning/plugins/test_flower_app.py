@@ -396,3 +396,11 @@ def test_text_is_refused_for_a_boolean_or_a_number_of_the_project(tmp_path, key,
     trainer = IsolatedTrainer(write_project(tmp_path, project=PROJECT + "augment = true"), context, 120)
     with closing(trainer), pytest.raises(TrainerError, match=f"trainer_options.{key}='{value}' is a text"):
         trainer.describe_model()
+
+
+def test_values_and_records_that_the_servers_loop_removes_stay_removed():
+    returned = {"config": {"lr": 1.0, "freeze": True}, "unused": {"mu": 1.0}}
+    message = mock.Mock(content=RecordDict({name: ConfigRecord(values) for name, values in returned.items()}))
+    strategy_call = mock.Mock(configure_later_round=lambda _: message, given_values={}, returned_configs=returned)
+    instruction = TrainInstruction({}, configs={"config": {"lr": 0.1}}, strategy_call=strategy_call)
+    assert instruction.build_configs(3) == {"config": {"lr": 0.1}}

@@ -41,6 +41,12 @@ class TrainInstruction:
             name: {**later_configs.get(name, {}), **loop_configs.get(name, {})}
             for name in (*later_configs, *loop_configs)
         }
+        # What the server's loop has removed from the first message, it removes from every one.
+        for name, returned in (call.returned_configs if call else {}).items():
+            if name not in self.configs:
+                configs.pop(name, None)
+            for key in returned.keys() - self.configs.get(name, {}).keys():
+                configs.get(name, {}).pop(key, None)
         # A strategy advances the numbers that it sets itself, but not those from the server's own loop.
         for name, config in configs.items():
             first = {**(call.given_values if call else {}), **loop_configs.get(name, {})}
