@@ -8,11 +8,11 @@ from padsum.scheduling.stock import LinkStock, StockTable
 NAN = float("nan")
 
 
-def report_links(table, stock_bytes, outgoing_bytes, drawn_round_ids=()):
+def report_links(table, stock_bytes, outgoing_bytes, drawn_round_ids=(), now=0.0):
     """Report the links 0-1, 0-2 and 0-3."""
     stock = LinkStock(np.array(stock_bytes), np.full(3, 10.0), outgoing_bytes=np.array(outgoing_bytes))
     table.record_draws(0, drawn_round_ids)
-    table.record_report(0, [1, 2, 3], stock, 0.0, 3.0, 0)
+    table.record_report(0, [1, 2, 3], stock, now, 3.0, 0)
 
 
 def count_pads(table, blocked_links=()):
@@ -64,6 +64,18 @@ def test_report_that_may_precede_a_pruned_round_is_ignored_until_the_next_sessio
     assert count_pads(table)[0] == [2, 4, 4]
     table.start_session(0)
     report_links(table, [900] * 3, [NAN] * 3)
+    assert count_pads(table)[0] == [9, 9, 9]
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_round_that_a_hospital_never_reports_as_drawn_stops_counting(is_pruned):
+    table = reserve_rounds(1, 2)
+    table.end_round(2, 0.0)
+    table.end_round(1, 10.0 * is_pruned)
+    for now in (20.0, 22.0):
+        report_links(table, [900] * 3, [NAN] * 3, drawn_round_ids=[1], now=now)
+        assert count_pads(table)[0][0] < 9
+    report_links(table, [900] * 3, [NAN] * 3, now=24.0)
     assert count_pads(table)[0] == [9, 9, 9]
 
 

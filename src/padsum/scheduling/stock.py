@@ -206,6 +206,8 @@ class StockTable:
         self._reservations: dict[int, _Reservation] = {}
         # By hospital ID: the rounds that may draw on its links after its last report's sample.
         self._undrawn_round_ids: defaultdict[int, set[int]] = defaultdict(set)
+        # By hospital ID: since when its reports have omitted a round that ended long ago.
+        self._lagging_since: dict[int, float] = {}
         self.max_report_age_s = 0.0
 
     def record_draws(self, hospital_id: int, round_ids: Collection[int]) -> None:
@@ -216,6 +218,7 @@ class StockTable:
         """A session's reports are sampled after its start, and so after all rounds that have ended."""
         active_ids = {key for key, reservation in self._reservations.items() if reservation.ended_at == math.inf}
         self._undrawn_round_ids[hospital_id] &= active_ids
+        self._lagging_since.pop(hospital_id, None)
 
     def record_report(
         self,
@@ -230,6 +233,7 @@ class StockTable:
         self._failed_peer_ids.pop(hospital_id, None)
         self.add_failed_links(hospital_id, stock.failed_peer_ids)
         self.latencies.set_latencies(hospital_id, stock.latencies_s)
+        self._expire_undrawn_rounds(hospital_id, now)
         undrawn_ids = self._undrawn_round_ids[hospital_id]
         if not undrawn_ids <= self._reservations.keys():
             return  # The sample may precede a round that ended long ago.
@@ -267,6 +271,19 @@ class StockTable:
             # A link in a group also stops growing while other links take the group's key, or while no round needs it.
             target_bytes = np.where(np.isfinite(self.groups.get_lowest_rates(hospital_id, peers)), 0.0, target_bytes)
         links.record_report(values, is_split, debits, target_bytes, now)
+
+    def _expire_undrawn_rounds(self, hospital_id: int, now: float) -> None:
+        """Delayed reports arrive in a burst. A hospital whose later ones still omit a round has missed its end."""
+        undrawn_ids, ended_before = self._undrawn_round_ids[hospital_id], now - self.max_report_age_s
+        overdue_ids = {
+            key
+            for key in undrawn_ids
+            if key not in self._reservations or self._reservations[key].ended_at < ended_before
+        }
+        if overdue_ids and self._lagging_since.setdefault(hospital_id, now) >= ended_before:
+            return
+        undrawn_ids -= overdue_ids
+        self._lagging_since.pop(hospital_id, None)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
         """Count the links as failed until the hospital's next report."""

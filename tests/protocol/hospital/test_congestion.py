@@ -1,14 +1,11 @@
 """A hospital contributes again after its line was congested."""
 
-import pytest
-
 from padsum.masking import task
 from padsum.protocol.history import MAX_STEP_COUNT
 from padsum.protocol.hospital.inputs import MAX_QUEUED_SUM_COUNT
 from padsum.protocol.messages import CoordinatorMessage, Publish, SessionMessage
 from padsum.protocol.round_messages import Open
 from tests.protocol.hospital.test_inputs import SizedScript
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 HOSPITAL_ID = 10
 
@@ -19,7 +16,6 @@ class HubScript(SizedScript):
     hub_count = 3
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a dropped sum's round is never reported as drawn")
 def test_hospital_that_drops_the_sum_of_a_round_that_planned_it_is_planned_again(monkeypatch):
     monkeypatch.setattr(task, "MIN_THREADED_VALUE_COUNT", 10)
     script = HubScript()
@@ -39,5 +35,4 @@ def test_hospital_that_drops_the_sum_of_a_round_that_planned_it_is_planned_again
     script.run_for(15)
     round_id = script.state.jobs["a"].saved_round_id
     script.save_rounds(5, "a")
-    with mark_known_issue():
-        assert script.state.jobs["a"].get_included_round_id(HOSPITAL_ID) > round_id
+    assert script.state.jobs["a"].get_included_round_id(HOSPITAL_ID) > round_id

@@ -171,6 +171,9 @@ class Hospital:
             try:
                 self._inputs.check_capacity(job_id, message, self.is_subscribed(job_id))
             except ProtocolError as error:
+                if isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
+                    # A catch-up from a snapshot does not name this round again.
+                    self._stock.record_draws([body.round_id])
                 self._handle_invalid_message(coordinator_id, job_id, message, error)
             else:
                 steps = self._read_message(coordinator_id, session.session_number, job_id, message)
