@@ -8,6 +8,8 @@
 
 **Fix.** Those spellings are known. The message for a view that a 0 only narrows names `--assume-view` again.
 
-**Open.** Any other wording still excludes the image. Ignoring unknown text would declare oblique images, and lateral ones in another language, frontal.
+**Second fix.** A further check, by a model, found that any other wording still excluded the image, also against DICOM's `ViewPosition`. A wording that has the name of one view among its words now states that view.
+Any other yields to every other source. Ignoring it altogether would declare lateral images in another language frontal, so without another source the import names the image as a problem, also under `--assume-view`.
+The same holds for the text of an unknown code in a DICOM file.
 
-**Tests.** The last two of `tests/datasets/test_attributes.py`.
+**Tests.** The last four of `tests/datasets/test_attributes.py`.

@@ -9,7 +9,6 @@ from padsum.datasets.dataset import DataError, load_dataset
 from padsum.datasets.partition import write_partition
 from padsum.datasets.summary import describe_dataset
 from tests.support.images import draw_image, encode_dicom, write_images
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 FEMALE, MALE, PA, AP, LATERAL, UNKNOWN = 0, 1, 0, 1, 2, -1
 
@@ -290,6 +289,8 @@ def test_unit_in_a_name_without_separators_or_in_a_type_is_not_read_as_years(tmp
         ("posterior-anterior", PA),
         ("anterior-posterior", AP),
         ("Posteroanterior projection", PA),
+        ("Thorax p.a. stehend", PA),
+        ("Antero-posterior (AP), bedside", AP),
     ],
 )
 def test_code_meaning_in_a_table_excludes_no_frontal_image(tmp_path, meaning, view):
@@ -297,11 +298,24 @@ def test_code_meaning_in_a_table_excludes_no_frontal_image(tmp_path, meaning, vi
     assert import_table(tmp_path, header, ["PA;", f";{meaning}"], assume_view="frontal")[0][1][2] == view
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an unknown wording counts as another view")
-def test_code_meaning_in_another_language_does_not_override_the_view_position(tmp_path):
+@pytest.mark.parametrize("options", [{"views": "frontal"}, {"assume_view": "frontal"}, {}], ids=str)
+@pytest.mark.parametrize("meaning", ["Thorax pa stehend", "de face", "PA and lateral"])
+def test_code_meaning_in_another_wording_does_not_override_the_view_position(tmp_path, meaning, options):
     write_dicom_files(tmp_path, *[{"ViewPosition": "PA"}] * 2)
-    table = "file;patient;mass;ViewCodeSequence_CodeMeaning\n0.png;a;1;PA\n1.png;b;0;Thorax pa stehend"
+    attributes, _ = import_table(tmp_path, "ViewCodeSequence_CodeMeaning", ["PA", meaning], **options)
+    assert [row[2] for row in attributes] == [PA, PA]
+
+
+def test_unknown_code_meaning_alone_is_neither_left_out_nor_declared_frontal(tmp_path):
+    header = "ViewCodeSequence_CodeMeaning;view"
+    with pytest.raises(DataError, match=r"1\.png: the wording of its view's code is unknown"):
+        import_table(tmp_path, header, ["PA;", "de profil;"], assume_view="frontal")
+    assert import_table(tmp_path, header, ["PA;", "de face;AP"], assume_view="frontal")[0][1][2] == AP
+
+
+@pytest.mark.parametrize("meaning", ["AP oblique", "Thorax lateral stehend"])
+def test_code_meaning_that_names_another_view_excludes_its_image(tmp_path, meaning):
+    write_images(tmp_path / "images", ["0.png", "1.png"])
+    table = f"file;patient;mass;ViewCodeSequence_CodeMeaning\n0.png;a;1;PA\n1.png;b;0;{meaning}"
     (tmp_path / "images" / "labels.csv").write_text(table)
-    source = api.import_data(tmp_path / "images", tmp_path / "dataset", views="frontal").source
-    with mark_known_issue():
-        assert source.labels.tolist() == [[1], [0]]
+    assert api.import_data(tmp_path / "images", tmp_path / "out", assume_view="frontal").source.labels.tolist() == [[1]]

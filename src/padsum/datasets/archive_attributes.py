@@ -11,7 +11,13 @@ from padsum.datasets.archive_arrays import read_rows
 from padsum.datasets.attribute_columns import find_attribute_columns
 from padsum.datasets.attributes import merge_attributes, read_attribute
 from padsum.datasets.dataset import DataError
-from padsum.datasets.filters import choose_view, describe_exclusion, is_view_undecided
+from padsum.datasets.filters import (
+    UNRECOGNIZED_VIEW,
+    UNRECOGNIZED_VIEW_PROBLEM,
+    choose_view,
+    describe_exclusion,
+    is_view_undecided,
+)
 from padsum.datasets.source import SPLIT_INDICES, SourceOptions
 from padsum.formatting import format_names
 
@@ -61,12 +67,14 @@ def filter_views(
     if options.views and not options.assume_view and not any(views):
         raise DataError("--view needs an array named view; if the archive states none, declare it with --assume-view")
     is_usable, problems, exclusion_counts = np.zeros(len(views), bool), [], Counter[str]()
-    for index, view in enumerate(choose_view([view, options.assume_view or ""]) for view in views):
+    for index, view in enumerate(choose_view([view], options.assume_view) for view in views):
         if exclusion := describe_exclusion(view, "", options):
             exclusion_counts[exclusion] += 1
         elif is_view_undecided(view, options):
             advice = "pass --view frontal" if view == "frontal" else "declare it with --assume-view"
-            problems.append(f"{get_item_name(index)}: its view is {view or 'unknown'}; {advice}")
+            problem = f"its view is {view or 'unknown'}; {advice}"
+            problem = UNRECOGNIZED_VIEW_PROBLEM if view == UNRECOGNIZED_VIEW else problem
+            problems.append(f"{get_item_name(index)}: {problem}")
         else:
             is_usable[index] = True
     notes.extend(f"{count} images with {kind} are left out." for kind, count in sorted(exclusion_counts.items()))

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 from padsum.datasets.ages import UNITS_BY_WORD, UNITS_PER_YEAR, find_age_unit
 from padsum.datasets.dataset import DataError
-from padsum.datasets.filters import normalize_view
+from padsum.datasets.filters import normalize_view, parse_code_meaning
 from padsum.datasets.label_cells import NEGATIVE, POSITIVE, parse_code
 from padsum.datasets.names import get_name_key
 from padsum.datasets.policy import VIEW_NAMES
@@ -15,9 +15,10 @@ from padsum.datasets.source import SourceOptions
 _AGE_STEMS: Final = ("age", "patient_age")
 # A table may have a study's number or list of views under such a name, so there it counts only where it names one view.
 _PLURAL_VIEW_COLUMNS: Final = ("views", "view_positions", "projections")
+_CODE_MEANING_COLUMN: Final = "view_code_sequence_code_meaning"
 # Each in order of preference.
 VIEW_COLUMNS: Final = (
-    *("ap_pa", "view", "view_position", "projection", "frontal_lateral", "view_code_sequence_code_meaning"),
+    *("ap_pa", "view", "view_position", "projection", "frontal_lateral", _CODE_MEANING_COLUMN),
     *_PLURAL_VIEW_COLUMNS,
 )
 SEX_COLUMNS: Final = ("sex", "patient_sex", "patient_sex_dicom", "gender", "patient_gender", "sexes", "genders")
@@ -45,12 +46,15 @@ class AttributeColumn(NamedTuple):
     unit_index: int | None = None
     views_by_code: dict[int | None, str] | None = None
     may_describe_study: bool = False
+    is_code_meaning: bool = False
 
     def get_text(self, cells: Sequence[str] | Mapping[int, str]) -> str:
         """Return what a row states, in a form that needs no column name."""
         text = cells[self.column_index].strip()
         if self.views_by_code:
             return self.views_by_code.get(parse_code(text), "")
+        if self.is_code_meaning:
+            return parse_code_meaning(text)
         if self.may_describe_study and normalize_view(text) not in VIEW_NAMES:
             return ""
         if self.attribute != "age" or not _BARE_NUMBER_PATTERN.search(text):
@@ -75,8 +79,15 @@ def find_attribute_columns(
         return [indices_by_key[key] for key in keys if key in indices_by_key]
 
     study_indices = find_indices(None, _PLURAL_VIEW_COLUMNS) if is_table and not options.view_column else []
+    meaning_indices = find_indices(_CODE_MEANING_COLUMN, ())
     columns = [
-        AttributeColumn(attribute, header[index], index, may_describe_study=index in study_indices)
+        AttributeColumn(
+            attribute,
+            header[index],
+            index,
+            may_describe_study=index in study_indices,
+            is_code_meaning=index in meaning_indices,
+        )
         for attribute, option, names in (
             ("sex", options.sex_column, SEX_COLUMNS),
             ("view", options.view_column, VIEW_COLUMNS),

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.ages import contradicts_zero_age, parse_age
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MAX_AGE, SEX_NAMES, SPECIFIC_VIEW_NAMES, UNKNOWN_ATTRIBUTE
-from padsum.datasets.filters import normalize_view, refine_view
+from padsum.datasets.filters import UNRECOGNIZED_VIEW, normalize_view, refine_view
 from padsum.datasets.names import get_name_key
 from padsum.datasets.policy import UNKNOWN_NAMES
 
@@ -27,7 +27,7 @@ _SEX_CODES: Final = {
     **dict.fromkeys(("o", "other", "x", "d", "divers", "diverse", "intersex", "nonbinary", "nb"), _OTHER),
     **dict.fromkeys(("indeterminate", "undifferentiated", "ambiguous", "transgender"), _OTHER),
 }
-_VIEW_CODES: Final = {"": UNKNOWN_ATTRIBUTE, **_GENERAL_VIEW_CODES} | {
+_VIEW_CODES: Final = {"": UNKNOWN_ATTRIBUTE, UNRECOGNIZED_VIEW: UNKNOWN_ATTRIBUTE, **_GENERAL_VIEW_CODES} | {
     name: index for index, name in enumerate(SPECIFIC_VIEW_NAMES)
 }
 _REFINEMENTS_BY_CODE: Final = {

@@ -13,7 +13,7 @@ from padsum.datasets.ages import contradicts_zero_age, parse_age
 from padsum.datasets.dataset import UNKNOWN_ATTRIBUTE
 from padsum.datasets.dicom_elements import get_code
 from padsum.datasets.dicom_size import describe_size_conflict
-from padsum.datasets.filters import normalize_view
+from padsum.datasets.filters import normalize_view, parse_code_meaning
 from padsum.datasets.pixels import ImageHeader
 from padsum.datasets.policy import normalize_modality
 
@@ -78,7 +78,7 @@ def _read_view(dicom: pydicom.Dataset) -> str:
     """Digital radiographs may state their view only as a code (PS3.3 C.8.11.5)."""
     if normalize_view(view := get_code(dicom, "ViewPosition")) or not (items := dicom.get("ViewCodeSequence")):
         return view
-    return _VIEWS_BY_CODE.get(get_code(items[0], "CodeValue")) or get_code(items[0], "CodeMeaning")
+    return _VIEWS_BY_CODE.get(get_code(items[0], "CodeValue")) or parse_code_meaning(get_code(items[0], "CodeMeaning"))
 
 
 def _read_age(dicom: pydicom.Dataset) -> str:

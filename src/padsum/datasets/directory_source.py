@@ -133,7 +133,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     other_files: list[tuple[list[int], str]] = []  # The rows of each, and its problem if they have no image.
     for index, path in enumerate(paths):
         header, problem = headers[index], header_problems[index]
-        view = choose_view([attributes[index].view, header.view, options.assume_view or ""])
+        view = choose_view([attributes[index].view, header.view], options.assume_view)
         header = header._replace(view=view, modality=header.modality or attributes[index].modality)
         row_indices = [row_index for _, indices in readings[index].values() for row_index in indices]
         if not header.other_content:

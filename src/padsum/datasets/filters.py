@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable, Sequence
 from functools import lru_cache, reduce
+from itertools import pairwise
 from typing import Final
 
 from padsum.datasets.names import normalize_name
 from padsum.datasets.pixels import ImageHeader
-from padsum.datasets.policy import UNKNOWN_NAMES, X_RAY, expand_views
+from padsum.datasets.policy import UNKNOWN_NAMES, VIEW_NAMES, X_RAY, expand_views
 from padsum.datasets.source import SourceOptions
 
 # Includes the defined terms of DICOM's ViewPosition (PS3.3 C.8.1.1) and PadChest's projections.
@@ -16,8 +17,19 @@ _VIEWS_BY_NAME: Final = {
     **dict.fromkeys(("lateral", "lat", "l", "ll", "rl"), "lateral"),
     **dict.fromkeys((*UNKNOWN_NAMES, "recumbent"), ""),  # MIMIC-CXR has that posture in place of a view.
 }
+# A code's free text that names no single view. It may describe any, so only another statement decides.
+UNRECOGNIZED_VIEW: Final = "unrecognized"
+UNRECOGNIZED_VIEW_PROBLEM: Final = (
+    "the wording of its view's code is unknown, so --assume-view cannot apply; state PA, AP or lateral in a column "
+    "named view, or name another column with --view-column"
+)
 # A 0 in a column `frontal` or `lateral` only rules views out.
-_EXCLUDED_VIEWS: Final = {"not_frontal": {"frontal", "pa", "ap"}, "not_lateral": {"lateral"}}
+_EXCLUDED_VIEWS: Final[dict[str, set[str]]] = {
+    "not_frontal": {"frontal", "pa", "ap"},
+    "not_lateral": {"lateral"},
+    UNRECOGNIZED_VIEW: set(),
+}
+_OTHER_VIEW_WORDS: Final = {"oblique", "decubitus", "axial", "lordotic", "tangential", "lao", "rao", "lpo", "rpo"}
 _POSTURE_WORDS: Final = {"chest", "erect", "upright", "supine", "horizontal", "portable", "left", "right"}
 _PROJECTION_MODALITIES: Final = {"CR", "DX", "DR", "RG", X_RAY}
 _RADIOGRAPH_MODALITIES: Final = {*_PROJECTION_MODALITIES, "OT", "SC", ""}  # Converted images name no modality.
@@ -31,13 +43,27 @@ def normalize_view(text: str) -> str:
     return _VIEWS_BY_NAME.get(name, name)
 
 
-def choose_view(texts: Iterable[str]) -> str:
-    """Return the first view that `texts` state, normalized and refined by the later ones, or ""."""
-    return reduce(refine_view, map(normalize_view, texts), "")
+@lru_cache(maxsize=256)
+def parse_code_meaning(text: str) -> str:
+    """Like `normalize_view`, for the free text of a DICOM code. It may also return UNRECOGNIZED_VIEW."""
+    words = (view := normalize_view(text)).split("_")
+    if view in ("", *VIEW_NAMES) or _OTHER_VIEW_WORDS.intersection(words):
+        return view
+    terms = (*(word for word in words if len(word) > 1), *map("_".join, pairwise(words)))
+    named_views = {_VIEWS_BY_NAME.get(term, term) for term in terms}.intersection(VIEW_NAMES)
+    return named_views.pop() if len(named_views) == 1 else UNRECOGNIZED_VIEW
+
+
+def choose_view(texts: Iterable[str], assumed_view: str | None = None) -> str:
+    """Return the first view that `texts` state, normalized and refined by the later ones and `assumed_view`, or ""."""
+    view = reduce(refine_view, map(normalize_view, texts), "")
+    return view if view == UNRECOGNIZED_VIEW else refine_view(view, assumed_view or "")
 
 
 def refine_view(view: str, other_view: str) -> str:
     """Return the normalized `other_view` if it is a special case of `view`, and otherwise `view`."""
+    if other_view == UNRECOGNIZED_VIEW:
+        return view or other_view
     if view in _EXCLUDED_VIEWS:
         return other_view if other_view and other_view not in _EXCLUDED_VIEWS[view] else view
     return other_view if not view or other_view in expand_views([view]) else view
@@ -61,6 +87,8 @@ def describe_filter_problem(header: ImageHeader, options: SourceOptions) -> str 
             return f"its modality is X-ray, which may or may not be {options.modalities[0]}; pass --modality X-ray"
         return "--modality needs its modality, from a column named modality or the DICOM file"
     if is_view_undecided(header.view, options):
+        if header.view == UNRECOGNIZED_VIEW:
+            return UNRECOGNIZED_VIEW_PROBLEM
         return (
             f"its view is {header.view or 'unknown'}; --view needs it from a column (--view-column) or DICOM's "
             f"ViewPosition{'' if header.view == 'frontal' else ', or declared with --assume-view'}"
