@@ -49,3 +49,10 @@ def test_wait_outlasts_an_old_log_that_no_recovery_has_accepted(monkeypatch):
     patch_recovery_terms(monkeypatch, 7, 7)
     with pytest.warns(UserWarning, match="older log without job 'awaited'"):
         assert federation.wait_for_job("federation").job_id == "2"
+
+
+def test_wait_blames_no_operator_for_a_job_that_a_recovery_may_have_ended(monkeypatch):
+    monkeypatch.setattr(federation, "call_coordinators", lambda *_: [replace(AWAITED_JOB, status="stopped")])
+    patch_recovery_terms(monkeypatch, 7)
+    with pytest.raises(PadsumError, match="a recovery or an upgrade has stopped job 'awaited' after 1 of 5"):
+        federation.wait_for_job("federation")

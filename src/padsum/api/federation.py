@@ -7,6 +7,7 @@ import math
 import time
 import warnings
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -23,7 +24,7 @@ from padsum.learning.plugins.failures import format_advice
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations import job_list, jobs, results
-from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.continuation import change_job
 from padsum.operations.job_selection import select_job
 from padsum.protocol.log import JobStatus
@@ -55,24 +56,27 @@ def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPAR
 
 
 def pause_job(directory: PathLike, job: str | None = None) -> None:
-    _set_job_status(directory, job, "paused")
+    set_job_status(directory, job, "paused")
 
 
 def resume_job(directory: PathLike, job: str | None = None) -> None:
-    _set_job_status(directory, job, "running")
+    set_job_status(directory, job, "running")
 
 
 def stop_job(directory: PathLike, job: str | None = None) -> None:
     """End a job permanently."""
-    _set_job_status(directory, job, "stopped")
+    set_job_status(directory, job, "stopped")
 
 
-def _set_job_status(directory: PathLike, job_reference: str | None, status: JobStatus) -> None:
-    call_coordinators(
-        directory,
-        lambda client: change_job(
-            client, Path(directory), job_reference, lambda job: client.set_job_status(status, job.job_id)
-        ),
+def set_job_status(directory: PathLike, job_reference: str | None, status: JobStatus) -> JobInfo:
+    """Return the job as it was before."""
+
+    async def set_status(client: OperatorClient, job: JobInfo) -> JobInfo:
+        await client.set_job_status(status, job.job_id)
+        return job
+
+    return call_coordinators(
+        directory, lambda client: change_job(client, Path(directory), job_reference, partial(set_status, client))
     )
 
 
@@ -93,7 +97,8 @@ def _poll_job(directory: PathLike, job: JobInfo, recovery_term: int, deadline: f
     while not job.is_finished:
         state = f"{job.round_count} of {job.planned_round_count} rounds"
         if job.status == "stopped":
-            raise PadsumError(f"an operator has stopped job {job.name!r} after {state}")
+            causes = "`padsum job stop`, a recovery or an upgrade"
+            raise PadsumError(f"{causes} has stopped job {job.name!r} after {state}")
         if (remaining_s := deadline - time.monotonic()) <= 0:
             raise TimeoutError(f"job {job.name!r} has saved {state} after timeout_s={timeout_s:g}")
         if job.status == "paused" and job.round_count != checked_round_count:

@@ -73,7 +73,7 @@ def compute_local_metrics(
 
 
 def format_report(report: "Report") -> str:
-    """Return the federation's test results or counts as text tables."""
+    """Return the federation's test results or counts, and a site's exact results, as text tables."""
     from padsum.learning.report.text import format_results
 
     return format_results(report)

@@ -12,6 +12,7 @@ from padsum.cli.operator import JobOption, ResultsArgument
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
+    from padsum.protocol.log import JobStatus
 
 app = typer.Typer(help="Start, change, pause, resume, stop, await or list jobs. Several can run at once.")
 
@@ -168,19 +169,24 @@ def update_job(
 @app.command("pause")
 def pause_job(directory: OperatorArgument, job_reference: JobOption = None) -> None:
     """Open no more rounds of a job until `padsum job resume`."""
-    from padsum import api
-
-    api.pause_job(directory, job_reference)
-    typer.echo("The job is paused.")
+    _set_status(directory, job_reference, "paused")
 
 
 @app.command("resume")
 def resume_job(directory: OperatorArgument, job_reference: JobOption = None) -> None:
     """Continue a paused job."""
-    from padsum import api
+    _set_status(directory, job_reference, "running")
 
-    api.resume_job(directory, job_reference)
-    typer.echo("The job is running.")
+
+def _set_status(directory: Path, job_reference: str | None, status: "JobStatus") -> None:
+    """The status of a finished job applies only to the rounds of an extension."""
+    from padsum.api.federation import set_job_status
+
+    if (job := set_job_status(directory, job_reference, status)).is_finished:
+        advice = "`padsum job update --set rounds=N` extends a training job"
+        typer.echo(f"Job {job.name!r} has finished its {job.round_count} rounds; {advice}.")
+    else:
+        typer.echo(f"The job is {status}.")
 
 
 @app.command("stop")

@@ -21,7 +21,7 @@ MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
 # The keys inside this table belong to a plug-in, so none of its values is converted to or from an Address.
 _FREE_FORM_TABLE_NAME = "trainer_options"
 # No type is declared for such a key, so a plug-in would get these as texts, and "False" is true.
-_MISSPELLED_VALUE_PATTERN = re.compile(r"true|false|[+-]?(\.\d+|\d+\.)(e[+-]?\d+)?", re.IGNORECASE)
+_MISSPELLED_VALUE_PATTERN = re.compile(r"true|false|(?-i:None)|[+-]?(\.\d+|\d+\.)(e[+-]?\d+)?", re.IGNORECASE)
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
 _SITE_PATH_PATTERN = re.compile(r"\.(learning\.data|key_device\.\w+_path|coordinator\.etcd_binary)$")
 _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
@@ -139,6 +139,7 @@ def parse_overrides(assignments: Sequence[str]) -> Table:
             if _FREE_FORM_TABLE_NAME in key.split(".") and _MISSPELLED_VALUE_PATTERN.fullmatch(value):
                 raise ConfigError(
                     f"--set {assignment}: write true, false or a number such as 0.5, or put a text in double quotes"
+                    + "; TOML has no None, so omit the key for its default" * (value == "None")
                 ) from None
         for name in reversed(key.strip().split(".")):
             value = {name: value}
