@@ -1,4 +1,4 @@
-"""The commands that continue a job after the roster has changed."""
+"""The commands that continue a job that has ended."""
 
 from tests.support.cluster import run_padsum, start_cluster
 from tests.support.costs import continue_job
@@ -22,6 +22,22 @@ def test_continuation_omits_a_removed_member_of_the_cohort(tmp_path):
         assert "The cohort omits hospital 11" in run_padsum(*start, "--set=name=other").stdout
         result = run_padsum(*start, f"--set=hospital_ids={list(range(13))}", expected_exit_code=2)
         assert "job.hospital_ids has hospital 11" in result.stderr
+
+
+def test_resume_names_a_finished_job_and_the_command_that_repeats_a_count(tmp_path):
+    with start_cluster(tmp_path, {"job": {"rounds": 2}}) as cluster:
+        directory = cluster.directory
+        run_padsum("job", "wait", directory, "--timeout", 400)
+        for command in ("pause", "resume"):
+            assert "has finished its 2 rounds" in run_padsum("job", command, directory).stdout
+
+        settings = "dataset=absent", "privacy.epsilon=2", 'label_map={"é.x" = ["a b", "c\\"d"]}', "weight=2"
+        run_padsum("job", "count", directory, "--min-cases=7", "--no-wait", *(f"--set={item}" for item in settings))
+        run_padsum("job", "stop", directory, "--yes")
+        continue_job(run_padsum("job", "resume", directory, expected_exit_code=1).stderr, tmp_path)
+        stopped, repeated = (cluster.call_operator(lambda client, key=key: client.get_progress(key)) for key in (2, 3))
+        assert repeated.job == stopped.job and repeated.job_id != stopped.job_id
+        assert cluster.call_operator(lambda client: client.list_jobs())[-1].weight == 2
 
 
 PLUGIN_SOURCE = """

@@ -49,13 +49,6 @@ def get_figure(page, heading):
     return page.locator("#figures > div").filter(has_text=heading).inner_text()
 
 
-@expect_failure("the command prints the status that it has set")
-def test_resume_does_not_call_a_finished_job_running(cluster):
-    output = run_padsum("job", "resume", cluster.directory, "--job", "whole").stdout
-    with mark_known_issue():
-        assert "is running" not in output
-
-
 @expect_failure("the last round ID is that of the latest job")
 def test_hospital_of_the_selected_job_has_a_last_round(page):
     select_job(page, "whole")
@@ -83,16 +76,6 @@ def test_figure_for_all_jobs_has_nothing_of_one_job(page):
     select_job(page, "whole")
     with mark_known_issue():
         assert "model changed" not in get_figure(page, "Saved rounds, all jobs")
-
-
-@expect_failure("the printed commands export a model, whatever the job's kind")
-def test_continuation_of_a_count_exports_no_model(cluster):
-    data_directory = cluster.directory.parent / "dataset"
-    run_padsum("job", "count", cluster.directory, "--data", data_directory, "--set=dataset=absent", "--no-wait")
-    run_padsum("job", "stop", cluster.directory, "--job", "count", "--yes")
-    advice = run_padsum("job", "resume", cluster.directory, "--job", "count", expected_exit_code=1).stderr
-    with mark_known_issue():
-        assert "padsum export" not in advice
 
 
 @expect_failure("the coordinator chooses the latest running job anew")

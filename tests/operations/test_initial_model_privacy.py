@@ -22,8 +22,9 @@ from padsum.operations.study_jobs import build_evaluation_job
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job
 
 JOB = build_job()
-PRIVATE_WEIGHTS = get_weights(create_model(JOB))
-UNPROTECTED_WEIGHTS = get_weights(create_model(replace(JOB, privacy=NO_PRIVACY)))
+PARAMETERS = 2 * create_model(JOB).parameters  # The initial ones would be no given model.
+PRIVATE_WEIGHTS = get_weights(create_model(JOB, PARAMETERS))
+UNPROTECTED_WEIGHTS = get_weights(create_model(replace(JOB, privacy=NO_PRIVACY), PARAMETERS))
 
 
 @pytest.fixture

@@ -436,7 +436,8 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-        is_warm_start |= job.has_builtin_head
+        if job.has_builtin_head:
+            is_warm_start = not np.array_equal(parameters, head.BuiltinHead(job).get_initial_parameters())
     if cluster_version < 2:
         tensors = remove_fingerprint(job.tensors, CODE_FINGERPRINT_NAMES)
         job = replace(job, tensors=tensors, shares_unprotected_model=msgspec.UNSET)

@@ -1,5 +1,6 @@
 """How the work of a job that has ended goes on in a new job, from its last model."""
 
+import json
 import shlex
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
@@ -7,10 +8,12 @@ from typing import Final, TypeVar
 
 from msgspec.structs import replace
 
+from padsum.config.toml import build_table
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
 from padsum.formatting import format_ids
 from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec, PrivacySettings
 from padsum.learning.plugins.prediction import check_trainer_path
+from padsum.learning.progress import JobProgress
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
@@ -34,24 +37,58 @@ async def _describe_continuation(client: OperatorClient, directory: Path, job: J
     """Return the commands that continue `job`, or an empty string if no model of it is known."""
     if job.planned_round_count is None:
         return ""
+    progress = await fetch_remaining_progress(client, job)
+    schedule = [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
+    schedule += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
+    if progress is not None and (progress.job.kind == "count" or _is_untrained(progress)):
+        settings = await omit_removed_hospitals(client, replace(progress.job, tensors=()), lambda _: None)
+        start = ["job", "start", str(directory), *_format_assignments(settings), *schedule]
+        return f"To repeat job {job.number}, {_describe_new_job(progress)}:\n  padsum {shlex.join(start)}"
     path = f"job-{job.number}-{job.job_id}.safetensors"
     round_count = max(job.planned_round_count - job.round_count, min(job.planned_round_count, MIN_FINAL_JOB_ROUNDS))
     export = ["export", str(directory), "--job", str(job.number), "--output", path, "--overwrite"]
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
-    start += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
-    start += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
-    settings_text = ""
-    if (progress := await fetch_remaining_progress(client, job)) is not None:
-        settings_text = f" and the settings of revision {progress.revision}"
-        if (privacy := progress.job.privacy).enabled:
-            settings_text = f" of epsilon {privacy.epsilon:g}{settings_text}"
+    start += schedule
+    if progress is not None:
         start += [f"--trainer={progress.job.trainer}"] * progress.job.has_plugin
         # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
         start += [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * progress.has_record_level_rounds
     return (
-        f"To continue job {job.number} from its last model, as a new job with a new privacy budget{settings_text}:\n"
+        f"To continue job {job.number} from its last model, {_describe_new_job(progress)}:\n"
         f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
     )
+
+
+def _is_untrained(progress: JobProgress) -> bool:
+    """As an initial model, a module without a training round would keep its center of zeros."""
+    # Releases up to 0.4.0 do not say whether the initial parameters were trained.
+    is_new = not (progress.is_replay_only or progress.is_warm_start)
+    return progress.job.has_module and progress.job.kind == "training" and is_new and not progress.training_count
+
+
+def _describe_new_job(progress: JobProgress | None) -> str:
+    text = "as a new job with a new privacy budget"
+    if progress is None:
+        return text
+    text += f" of epsilon {progress.job.privacy.epsilon:g}" * progress.job.privacy.enabled
+    return f"{text} and the settings of revision {progress.revision}"
+
+
+def _format_assignments(job: JobSpec) -> list[str]:
+    """Return the options that give `job` without a model file."""
+    defaults = build_table(JobSpec())
+    settings = {key: value for key, value in build_table(job).items() if value != defaults.get(key)}
+    return [f"--set={key}={_format_inline_value(value)}" for key, value in settings.items()]
+
+
+def _format_inline_value(value: object) -> str:
+    """Return one line of TOML. JSON has the same syntax for a job's texts, integers and lists."""
+    if isinstance(value, float):
+        return repr(value)
+    if not isinstance(value, dict):
+        return json.dumps(value, ensure_ascii=False)
+    items = (f"{_format_inline_value(key)}={_format_inline_value(item)}" for key, item in value.items())
+    return f"{{{', '.join(items)}}}"
 
 
 async def change_job(
