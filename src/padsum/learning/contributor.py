@@ -23,7 +23,7 @@ from padsum.learning.feature_statistic.layout import CenteringLayout
 from padsum.learning.feature_statistic.record import StoredUpload
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
-from padsum.learning.local_work import LocalResult, compute_result
+from padsum.learning.local_work import LocalResult, build_failure_result, compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.plugins.failures import append_signal
@@ -89,6 +89,7 @@ class Contributor:
         self._dataset_number = 0
         self._last_contribution: Contribution | None = None
         self._contrasts: tuple[tuple[object, ...], LocalResult] | None = None
+        self._prediction_error: Exception | None = None  # That of the last evaluation with a failure signal.
         self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
@@ -137,7 +138,12 @@ class Contributor:
         selection_id = self._budget.get_selection_id(progress.job_id)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model, _get_feedback_id(model, selection_id))
-        result = self._compute_result(model, dataset, trainer, patients)
+        if progress.kind == "training" and progress.plugin_failures.suspects_predict and self._prediction_error:
+            result = build_failure_result(model, self._prediction_error)
+        else:
+            result = self._compute_result(model, dataset, trainer, patients)
+        if progress.has_vote_signal:
+            self._prediction_error = result.error
         contribution = Contribution(
             model.task.task_id,
             progress.training_count,
@@ -231,6 +237,8 @@ class Contributor:
         if has_label_weights and progress.job.hospital_level == "label":
             source = noise.create_source("label weights", values)
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)
+        if progress.has_vote_signal:
+            values, weight = np.array([values[0] * weight, signal]), 1.0
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:

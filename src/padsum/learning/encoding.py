@@ -279,8 +279,9 @@ def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
         return len(max_values), float(max_values.max()) / get_norm_bound(progress)
     label_count = len(progress.job.labels)
     if progress.job.bounds_hospital_statistics:
-        is_final = progress.kind in FINAL_KINDS
-        return (label_count * bounded_statistics.ROW_LENGTH, 1 / math.sqrt(label_count)) if is_final else (1, 1.0)
+        if progress.kind in FINAL_KINDS:
+            return label_count * bounded_statistics.ROW_LENGTH, 1 / math.sqrt(label_count)
+        return 1 + progress.has_vote_signal, 1.0
     if progress.kind in FINAL_KINDS:
         max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)
         group_value_count = subgroups.count_values(progress.job) if progress.kind == "test" else 0

@@ -121,7 +121,12 @@ def compute_result(
         if model.progress.kind == "training" and model.job.has_module:
             signal = _build_module_result(model, _create_zeros(model), examples, math.inf).failure_signal
             return LocalResult(_create_zeros(model), signal, error)
-        return LocalResult(_create_zeros(model), failures.OPAQUE_SIGNAL, error)
+        return build_failure_result(model, error)
+
+
+def build_failure_result(model: GlobalModel, error: Exception) -> LocalResult:
+    signal = failures.VOTE_SIGNAL if model.progress.has_vote_signal else failures.OPAQUE_SIGNAL
+    return LocalResult(_create_zeros(model), signal, error)
 
 
 def _add_absent_label(examples: Examples, dataset: Dataset) -> Examples:
@@ -272,7 +277,7 @@ def _select_read_splits(model: GlobalModel, dataset: Dataset | None) -> list[Exa
 def _get_final_parameters(model: GlobalModel) -> FloatArray:
     progress, final = model.progress, model.progress.final_evaluation
     if progress.kind == "test" and final is not None:
-        is_earlier = final.training_count is None
+        is_earlier = final.training_count != progress.training_count
     else:
         is_earlier = progress.earlier_best_evaluation is not None
     return model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
@@ -282,10 +287,12 @@ def _compute_bounded_vote(model: GlobalModel, examples: Examples, trainer: Plugi
     def predict(parameters: FloatArray) -> NDArray[np.float64]:
         return predict_logits(model.job, parameters, examples, trainer)
 
-    if model.best_parameters is None:
-        return np.zeros(1)
-    vote = compute_vote(predict(model.parameters), predict(model.best_parameters), examples.labels)
-    return np.array([np.sign(vote) * bounded_statistics.VOTE_SIZE])
+    # The first evaluation has no vote, but shows whether `predict` fails.
+    values, scores = _create_zeros(model).astype(np.float64), predict(model.parameters)
+    if model.best_parameters is not None:
+        vote = compute_vote(scores, predict(model.best_parameters), examples.labels)
+        values[0] = np.sign(vote) * bounded_statistics.VOTE_SIZE
+    return values
 
 
 def _sum_module_values(

@@ -22,7 +22,7 @@ def predict_logits(
     """Return logits with the shape of `examples.labels`. `trainer` is None for the built-in head.
 
     Probabilities would tie above a logit of 37. A score that the model fails to give is FAILURE_LOGIT, since an error
-    would cost the other patients' scores too.
+    would cost the other patients' scores too. An opaque plug-in has failed if most of its scores are invalid.
     """
     logits: NDArray[np.floating]
     if trainer is None:
@@ -34,6 +34,9 @@ def predict_logits(
         logits = convert_to_logits(np.where((scores >= 0) & (scores <= 1), scores, np.nan))
     if logits.shape != examples.labels.shape:
         raise TrainerError(f"predict returned shape={logits.shape}; expected {examples.labels.shape}")
-    if (is_invalid := np.isnan(logits)).any():
-        logger.error("%d scores are no probabilities, and count as 0.5", np.count_nonzero(is_invalid))
+    invalid_count = np.count_nonzero(is_invalid := np.isnan(logits))
+    if job.has_opaque_plugin and 2 * invalid_count > logits.size:
+        raise TrainerError(f"{invalid_count} of the {logits.size} scores of predict are no probabilities")
+    if invalid_count:
+        logger.error("%d scores are no probabilities, and count as 0.5", invalid_count)
     return np.where(is_invalid, FAILURE_LOGIT, logits).astype(np.float64)

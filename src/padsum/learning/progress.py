@@ -11,6 +11,7 @@ from padsum.learning.counts import CountResult
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.feature_statistic.identity import StatisticOrigin, get_statistic_cost, get_statistic_key
 from padsum.learning.final.statistic import FinalEvaluation
+from padsum.learning.final.subgroups import list_groups
 from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
 from padsum.learning.plugins.failures import FailureEvidence
 from padsum.learning.signed_job import Count, SignedJob
@@ -148,6 +149,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.job.privacy.enabled
 
     @property
+    def has_vote_signal(self) -> bool:
+        """Whether the next round is an evaluation whose second value says that the plug-in's `predict` has failed."""
+        has_bounded_plugin = self.job.has_opaque_plugin and self.job.bounds_hospital_statistics
+        return self.format_version >= 7 and has_bounded_plugin and self.kind == "evaluation"
+
+    @property
     def final_round_count(self) -> int:
         has_final = self.evaluation_interval and self.job.rounds >= MIN_FINAL_JOB_ROUNDS
         return len(FINAL_KINDS) if has_final else 0
@@ -164,6 +171,13 @@ class JobProgress(msgspec.Struct, frozen=True):
         return (
             final is not None and final.test is not None and best is not None and best.round_count == final.round_count
         )
+
+    @property
+    def _lacks_subgroups(self) -> bool:
+        """Whether the job names other subgroups than its last test round has measured."""
+        final = self.final_evaluation
+        tested_names = final.test.subgroups.group_names if final and final.test and final.test.subgroups else ()
+        return not {group.name for group in list_groups(self.job)} <= set(tested_names)
 
     @property
     def min_rounds(self) -> int:
@@ -197,7 +211,8 @@ class JobProgress(msgspec.Struct, frozen=True):
         if remaining_count <= self.final_round_count:
             # An extended job has too little budget left to match the test that its best version has.
             if self.is_best_tested:
-                return "training"
+                adds_subgroups = self.format_version >= 7 and remaining_count == 1 and self._lacks_subgroups
+                return "test" if adds_subgroups else "training"
             final, counted_round_id = self.final_evaluation, self.counted_round_id or self.last_round_id
             is_calibrated = final is not None and final.validation.round_id == counted_round_id
             return "test" if is_calibrated and remaining_count == 1 else "calibration"
@@ -263,6 +278,9 @@ class JobProgress(msgspec.Struct, frozen=True):
             is_due = self.kind == "centering"
             return "the feature statistic is due" if is_due else "unwhitened: the job has no feature statistic"
         effect = "centered and whitened by" if origin.direction_count else "unwhitened, and only centered by"
+        if self.is_warm_start and not self.job.balances_classes:
+            effect = "centered as in the initial model, if at all, and "
+            effect += "whitened by" if origin.direction_count else "unchanged by"
         source = "this job" if origin.job_id == self.job_id else f"the earlier job {origin.job_id}"
         return f"{effect} the feature statistic of {origin.participant_count} hospitals, from {source}"
 

@@ -29,6 +29,7 @@ RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and th
 
 MAX_STORED_EVALUATIONS: Final = 200
 _SIGNIFICANT_DEVIATIONS: Final = 2
+_MIN_SHARE_VARIANCE: Final = 1e-12  # The repeats of a faulty sum can have no scatter.
 
 
 def apply_round(
@@ -106,17 +107,27 @@ def record_evaluation(
 def _add_failure_signal(
     base: JobProgress, signal_total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
 ) -> failures.FailureEvidence:
-    limit, count = encoding.get_weight_limit(summary.encoding), summary.participant_count
-    weight = max(min(math.sqrt(base.round_cost / base.max_round_cost), limit), limit / 2, NEGLIGIBLE_LIMIT)
-    deviation, budget_share = quantizer.get_sum_deviation(count), weight * weight * base.max_round_cost / base.budget
-    estimate = failures.estimate_failed_share(
-        base.job,
-        signal_total,
-        quantizer.step,
-        deviation,
-        count * weight * bounded_statistics.get_split_weight(base.job, "train"),
-    )
+    total_weight, budget_share = _estimate_round_weight(base, summary)
+    deviation = quantizer.get_sum_deviation(summary.participant_count)
+    estimate = failures.estimate_failed_share(base.job, signal_total, quantizer.step, deviation, total_weight)
     return base.plugin_failures.add_round(*estimate, budget_share, base.round_count + 1)
+
+
+def _add_vote_signal(
+    base: JobProgress, signal_sum: float, deviation: float, summary: RoundSummary
+) -> failures.FailureEvidence:
+    total_weight, budget_share = _estimate_round_weight(base, summary)
+    scale = 1 / (failures.VOTE_SIGNAL * total_weight)
+    variance = max(deviation * scale * deviation * scale, _MIN_SHARE_VARIANCE)
+    return base.plugin_failures.add_evaluation(signal_sum * scale, variance, budget_share, base.round_count + 1)
+
+
+def _estimate_round_weight(base: JobProgress, summary: RoundSummary) -> tuple[float, float]:
+    """Return the sum of the participants' weights, and the round's share of its split's budget."""
+    limit = encoding.get_weight_limit(summary.encoding)
+    weight = max(min(math.sqrt(base.round_cost / base.max_round_cost), limit), limit / 2, NEGLIGIBLE_LIMIT)
+    total_weight = summary.participant_count * weight * bounded_statistics.get_split_weight(base.job, base.split)
+    return total_weight, weight * weight * base.max_round_cost / base.budget
 
 
 def _apply_vote(
@@ -124,6 +135,8 @@ def _apply_vote(
 ) -> RoundResult:
     """The latest version is best unless it loses by a standard error. It must beat a tested or initial one by that."""
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    if base.has_vote_signal:
+        progress = replace(progress, plugin_failures=_add_vote_signal(base, float(values[1]), deviation, summary))
     margin, error = float(values[0]) / bounded_statistics.VOTE_SIZE, deviation / bounded_statistics.VOTE_SIZE
     labels = (LabelResult(None, 0.0, 0.0, 0.0),) * len(base.job.labels)
     counts = summary.round_id, progress.round_count, summary.participant_count
@@ -150,8 +163,9 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
         final_sum = replace(final_sum, is_auc_only=True, weight=bounded_statistics.get_split_weight(base.job, "test"))
     if base.kind == "test" and base.job.rounds == 1:
         return FinalEvaluation(0, 0, final_sum, final_sum)
-    if base.kind == "test" and base.final_evaluation is not None:
-        return replace(base.final_evaluation, test=final_sum)
+    if base.kind == "test" and (final := base.final_evaluation) is not None:
+        # A second test of one version is for new subgroups, and has far less weight than the first.
+        return replace(final, test=replace(final.test, subgroups=subgroup_sum) if final.test else final_sum)
     if best := base.earlier_best_evaluation:
         return FinalEvaluation(best.round_count, None, final_sum)
     return FinalEvaluation(base.round_count, base.training_count, final_sum)

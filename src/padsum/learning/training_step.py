@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning import encoding, optimizers
+from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.discriminant import solve_weights
 from padsum.learning.feature_statistic.estimate import read_statistic
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
@@ -67,8 +68,9 @@ def apply_training(
     trained_count = encoding.get_trained_count(job)
     chunks = _iterate_sum(total[: len(range(trained_count)[block])], quantizer.step, changed.get("control"))
     if not job.clips_patients:
+        upload_weight = get_split_weight(job, "train") if base.format_version >= 7 else 1.0
         for chunk, direction in chunks:
-            direction *= np.float32(job.get_clip_norm() / sender_count)
+            direction *= np.float32(job.get_clip_norm() / (sender_count * upload_weight))
             np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
             state = {name: changed[name][block][chunk] for name in optimizers.STATE_NAMES[job.optimizer]}
             step = optimizers.compute_step(base, direction, state, job.block_count)

@@ -7,20 +7,23 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.evaluation_coverage import Case, measure_job, run_job
-from padsum.datasets.dataset import ATTRIBUTE_NAMES, Examples
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, SEX_NAMES, Examples
 from padsum.datasets.importer import import_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError
 from padsum.learning import encoding
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.balancing import jitter_label_weights
+from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.final import subgroups
+from padsum.learning.head import BuiltinHead
 from padsum.learning.job import PrivacySettings
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.noise import NoiseSource
-from padsum.learning.report.page import build_job_report, render_page
+from padsum.learning.report.page import build_job_report, compute_subgroup_results, compute_test_metrics, render_page
 from padsum.learning.report.participation import Participation
+from padsum.learning.weights import get_weights
 from tests.support.learning import FEATURE_COUNT, advance_to, build_contributor, build_dataset, build_job, seed_noise
 
 
@@ -146,3 +149,25 @@ def test_hospital_whose_import_lacks_an_attribute_refuses_the_job():
 def test_bad_setting_is_named(fields, message):
     with pytest.raises(ConfigError, match=message):
         build_job(**{"subgroups": ("sex",)} | fields)
+
+
+def test_extension_tests_new_subgroups_on_the_tested_version_and_keeps_its_other_results():
+    sites = [add_attributes(build_dataset(2000))] * 12
+    finished = run_job(create_model(build_job(rounds=20)), sites)
+    # A model that only gets worse keeps its tested version as the best.
+    reversed_sites = [
+        replace_fields(item, train=replace_fields(item.train, labels=1 - item.train.labels)) for item in sites
+    ]
+    job = replace(finished.job, rounds=60, subgroups=("sex",), privacy=PrivacySettings(epsilon=30.0))
+    model = run_job(finished.update_job(job), reversed_sites)
+    progress, weights, test = model.progress, get_weights(model, best=True), sites[0].test
+    assert progress.best_evaluation == finished.progress.best_evaluation
+    assert compute_test_metrics(progress) == compute_test_metrics(finished.progress)
+    assert progress.spent_costs["test"] <= progress.budget
+    (groups,) = compute_subgroup_results(progress).values()
+    logits = BuiltinHead(job).compute_logits(weights.parameters, test.features)
+    for code, name in enumerate(SEX_NAMES):
+        is_member, auc = test.attributes[:, 0] == code, groups[f"sex={name}"]["auc"]
+        assert auc.low <= compute_exact_auc(logits[is_member], test.labels[is_member])[0] <= auc.high < auc.low + 0.2
+    extended = model.update_job(replace(job, rounds=70))
+    assert replace(extended.progress, round_count=69).kind == "training"

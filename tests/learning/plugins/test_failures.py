@@ -4,15 +4,16 @@ import numpy as np
 import pytest
 
 from padsum.datasets.dataset import Dataset, Examples
+from padsum.learning.bounded_statistics import VOTE_SIZE
 from padsum.learning.curve import find_learning_problem
 from padsum.learning.job import PrivacySettings
 from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model, load_model
-from padsum.learning.plugins.failures import add_module_signal, append_signal, can_detect_failures
+from padsum.learning.plugins.failures import FailureEvidence, add_module_signal, append_signal, can_detect_failures
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.learning.trainer import create_context
-from tests.support.learning import ConstantTrainer, build_dataset, build_job
+from padsum.learning.trainer import PredictionUnsupportedError, create_context
+from tests.support.learning import ConstantTrainer, advance_to, build_dataset, build_job, seed_noise
 
 
 class FailingTrainer:
@@ -101,3 +102,60 @@ def test_module_that_fails_on_most_patients_is_detected(failed_count, is_detecte
     datasets = [Dataset("test", job.labels, examples, examples, examples)] * 24
     progress = run_until_detection(create_model(*prepare_job(job, plugin)), [plugin], datasets)
     assert progress.plugin_failures.is_detected == is_detected == (progress.round_count < 7)
+
+
+class ScoringTrainer(ConstantTrainer):
+    """`predict` returns `score` for every image, or raises it."""
+
+    def __init__(self, score):
+        super().__init__([0.01] * 10)
+        self.score = score
+
+    def predict(self, parameters, features):
+        if isinstance(self.score, Exception):
+            raise self.score
+        return np.full((len(features), 1), self.score)
+
+
+def create_scoring_model(cluster_version=2, **fields):
+    job = build_job(trainer="plugin.py:create", optimizer="fedavg", **{"rounds": 100} | fields)
+    return create_model(job, np.zeros(10, np.float32), cluster_version=cluster_version)
+
+
+@pytest.fixture
+def use_seeded_noise():
+    with seed_noise(np.random.default_rng(0)):
+        yield
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+@pytest.mark.parametrize("score", [RuntimeError("predict fails"), -3.0], ids=["error", "logit"])
+@pytest.mark.parametrize(("hospital_count", "max_round_count"), [(12, 70), (40, 28)])
+def test_predict_that_fails_at_all_hospitals_is_detected(score, hospital_count, max_round_count):
+    progress = run_until_detection(create_scoring_model(), [ScoringTrainer(score)] * hospital_count)
+    assert progress.plugin_failures.is_detected and progress.round_count <= max_round_count
+    assert progress.plugin_failures.reset_level() == FailureEvidence(0.0, progress.round_count)
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+@pytest.mark.parametrize(("error", "failing_count"), [(RuntimeError(), 8), (PredictionUnsupportedError(), 40)])
+def test_predict_that_is_unsupported_or_fails_at_a_minority_pauses_no_job(error, failing_count):
+    plugins = [ScoringTrainer(error if index < failing_count else 0.5) for index in range(40)]
+    progress = run_until_detection(create_scoring_model(rounds=40), plugins)
+    assert progress.is_finished and not progress.plugin_failures.is_detected
+
+
+def test_failed_predict_moves_an_upload_no_more_than_another_vote():
+    model = advance_to(create_scoring_model(rounds=20), "evaluation")
+    result = compute_result(model, build_dataset(20), ScoringTrainer(RuntimeError()))
+    assert not result.values.any() and np.hypot(VOTE_SIZE, result.failure_signal) == pytest.approx(1)
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+@pytest.mark.parametrize(("cluster_version", "expected_share"), [(2, 1), (1, 0.71)])
+def test_private_plugin_moves_by_its_mean_update_from_model_format_7_on(cluster_version, expected_share):
+    privacy = PrivacySettings(epsilon=50.0)
+    model = create_scoring_model(cluster_version, rounds=10, evaluation_interval=0, clip_norm=0.04, privacy=privacy)
+    contributors = create_contributors(model.job, [build_dataset(20)] * 40, [ScoringTrainer(0.5)] * 40)
+    *_, last = simulate_rounds(model, contributors, Participation(0))
+    assert last.model.parameters.mean() / 0.1 == pytest.approx(expected_share, abs=0.1)

@@ -1,14 +1,15 @@
-"""Detects from the training sums that a private job's plug-in fails at most hospitals.
+"""Detects from the sums that a private job's plug-in fails at most hospitals.
 
-Each upload ends with a failure signal, under the same noise and within the same sensitivity as its update. A CUSUM test
-on the summed signals pauses the job. See journal/decisions/failure-detection.md.
+Each training upload, and an opaque plug-in's vote, ends with a failure signal, under the same noise and within the same
+sensitivity. A CUSUM test on the summed signals pauses the job. See journal/decisions/failure-detection.md.
 """
 
 import math
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.learning.job import JobSpec
@@ -18,6 +19,8 @@ from padsum.masking.task import IntegerVector
 SIGNAL_LENGTH: Final = 16  # Each value is a quarter of the signal, and so needs no coarser step than the update.
 # Two clipped updates are up to 2 apart, and so are an update and a failure: sqrt(1 + 3).
 OPAQUE_SIGNAL: Final = math.sqrt(3)
+# Two votes are up to 1 apart, and so are a vote and a failure: sqrt(1/4 + 3/4).
+VOTE_SIGNAL: Final = OPAQUE_SIGNAL / 2
 # A module's sum has half of that sensitivity and noise. Its signal is scaled by the share of the failed patients.
 _MODULE_SIGNAL: Final = OPAQUE_SIGNAL / 2
 # The least denominator of that share. A patient without a failure then moves the signal by under a tenth.
@@ -32,11 +35,14 @@ _MIN_BUDGET_SHARE: Final = 0.05
 class FailureEvidence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`level` is the test's statistic over its threshold. From 1 on it stays, until an operator resumes the job.
 
-    `detected_round_count` is the job's round count at the latest detection.
+    `detected_round_count` is the job's round count at the latest detection. `suspects_predict` says that the latest
+    evaluation seems to have failed at most hospitals. Those at which it has then signal that in training rounds too,
+    since the validation budget alone is too small for the test. It needs model format 7.
     """
 
     level: float = 0.0
     detected_round_count: int | None = None
+    suspects_predict: Literal[True] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_detected(self) -> bool:
@@ -50,7 +56,13 @@ class FailureEvidence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return self
         gain = min(1 / (variance * _MIN_LOG_LIKELIHOOD_RATIO), 2 * budget_share / _MIN_BUDGET_SHARE)
         level = max(self.level + gain * (failed_share - 0.5), 0.0)
-        return FailureEvidence(level, round_count if level >= 1 else self.detected_round_count)
+        return replace(self, level=level, detected_round_count=round_count if level >= 1 else self.detected_round_count)
+
+    def add_evaluation(
+        self, failed_share: float, variance: float, budget_share: float, round_count: int
+    ) -> "FailureEvidence":
+        evidence = self.add_round(failed_share, variance, budget_share, round_count)
+        return replace(evidence, suspects_predict=True if failed_share > 0.5 else msgspec.UNSET)
 
     def reset_level(self) -> "FailureEvidence":
         return FailureEvidence(0.0, self.detected_round_count) if self.is_detected else self

@@ -48,7 +48,7 @@ _AUC_ONLY_STATEMENT: Final = (
     "intervals cover the noise only, not the sampling of patients."
 )
 _SUBGROUP_STATEMENT: Final = (
-    "From the same sum, at the same thresholds. Each figure compares patients of one group within hospitals that have "
+    "From a test round, at the same thresholds. Each figure compares patients of one group within hospitals that have "
     "both classes in it, so two groups may weight the hospitals differently. An image without a value is in no group. "
     "The 95% intervals are not adjusted for the number of comparisons. A figure is unavailable if its group has too "
     "few cases for the noise."
