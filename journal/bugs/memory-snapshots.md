@@ -52,6 +52,18 @@ in every round, after the vector and the skips are fixed. With devices, that wou
 
 **Tests.** `tests/learning/test_upload_noise.py`, and `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload`.
 
+## Buffered key, and restarted key servers
+
+**Found** by the project's own expected failure, and by an independent list of its admitted faults, by a model.
+
+**Cause.** With buffered key, nothing outside the snapshot was asked between a plan and its upload. A key server kept its record of draws only in memory.
+
+**Fix.** After the vector and the pads are fixed, the hospital increments a counter on its disk, and awaits an echo from the leader in the same session. A key server stores its record.
+[The decision](../decisions/snapshot-witnesses.md) has the options, the cost, and the case that remains: a restored memory and disk under a lying leader.
+
+**Tests.** `tests/keys/test_memory_snapshots.py`, `tests/key_server/test_plan_draws.py` and `test_each_link_gives_a_sender_one_pad_per_plan`. They replace the expected failure on a bare link,
+which no fix could pass: it allowed no input from outside the copied object.
+
 ## Swap
 
 The systemd unit and the Compose file forbid swap. Elsewhere, a hospital or key server now calls `mlockall` if the machine has swap.

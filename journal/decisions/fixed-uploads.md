@@ -31,4 +31,4 @@ that sender's key servers within one round.
 
 **A mistake.** The first version checked the skips only after it had encoded the update, so a malformed plan spent budget. The tests with a lying coordinator found that.
 
-**Limits** are in [protocol.md](../../docs/protocol.md#memory-snapshots): devices know no plans, and a copied holder can confirm two lists.
+**Limits** were that devices know no plans, and that a copied holder can confirm two lists. [Witnesses of a draw](snapshot-witnesses.md) later narrowed the first, and made the key servers' record outlive a restart.

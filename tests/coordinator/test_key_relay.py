@@ -13,6 +13,12 @@ async def test_each_recipient_gets_one_message_that_names_the_senders():
     assert sent == {0: KeyForward([], demands), 1: KeyForward([], demands), 2: KeyForward([(0, b"a"), (1, b"b")], None)}
 
 
+async def test_payload_for_its_own_sender_returns_at_once():
+    sent = {}
+    key_relay.KeyRelay(sent.__setitem__, lambda hospital_id: BufferDemands()).handle_report(3, KeyReport({3: b"a"}, ()))
+    assert sent == {3: KeyForward([(3, b"a")], None)}
+
+
 async def test_problems_are_merged_by_source_and_cause_until_they_are_withdrawn_or_stale(monkeypatch):
     clock = ManualClock()
     monkeypatch.setattr(key_relay, "get_monotonic_time", clock)

@@ -1,6 +1,5 @@
 import os
 import random
-from copy import deepcopy
 
 import msgspec
 import pytest
@@ -8,7 +7,7 @@ import pytest
 from padsum.keys.buffer import Block
 from padsum.keys.etsi import format_key_ids, parse_key_ids
 from padsum.keys.link import HEARTBEAT_INTERVAL_S, MAC_KEY_BYTES, BufferedLink, LinkMessage, Offer
-from tests.support.keys import read_material
+from tests.support.keys import copy_link_memory, read_material
 
 KEY_BYTES = 32
 LIFETIME_S = 300
@@ -253,31 +252,15 @@ def test_reconnection_of_either_end_repeats_a_lost_offer_without_a_timeout(pair,
     assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(5 * KEY_BYTES, 0), (0, 5 * KEY_BYTES)]
 
 
-def copy_memory(link):
-    """Return the link as a snapshot of its process holds it."""
-    blocks = [*link._outgoing._blocks, *link._incoming._blocks]
-    return deepcopy(link, {id(block.material): memoryview(bytearray(block.material)) for block in blocks})
-
-
-@pytest.mark.parametrize(
-    "has_new_session",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="a plan that has arrived needs no new session", strict=True)
-        ),
-    ],
-)
-def test_resumed_memory_snapshot_repeats_no_pad(pair, has_new_session):
+def test_resumed_memory_snapshot_repeats_no_pad_in_a_new_session(pair):
     pair.fill_buffers()
-    snapshot = copy_memory(pair.ends[0])
+    snapshot = copy_link_memory(pair.ends[0])
     material = read_material(pair.draw_pad(0))
     pair.fill_buffers()
     pair.ends[0] = snapshot
-    if has_new_session:
-        pair.ends[0].start_session(pair.now)
-        pair.exchange_messages()
-        pair.fill_buffers()
+    pair.ends[0].start_session(pair.now)
+    pair.exchange_messages()
+    pair.fill_buffers()
     pad = pair.draw_pad(0, round_id=2)
     assert read_material(pad) != material
     assert read_material(pair.ends[1].fetch_pad(pad.reference, PAD_BYTES)) == read_material(pad)

@@ -119,4 +119,6 @@ def patch_key_client(patch, generator):
     patch.setattr(client, "DeviceContexts", lambda _: SimpleNamespace(get_context=lambda _: None))
     patch.setattr(client, "KeyTotalsFile", lambda _: SimpleNamespace(totals=KeyTotals(), run=do_nothing))
     patch.setattr(client, "SeenKeyIds", lambda *_: seen_ids)
+    counter = SimpleNamespace(increment_count=lambda: asyncio.to_thread(lambda: True))
+    patch.setattr(client, "DrawCounter", lambda _: counter)
     patch.setattr(link, "secrets", SimpleNamespace(randbits=generator.getrandbits))

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
+from copy import deepcopy
 from unittest.mock import patch
 
 import aiohttp
@@ -36,6 +37,12 @@ class ManualClock:
 
 def read_material(pad):
     return bytes(pad._get_material())
+
+
+def copy_link_memory(link):
+    """Return the BufferedLink as a snapshot of its process holds it."""
+    blocks = [*link._outgoing._blocks, *link._incoming._blocks]
+    return deepcopy(link, {id(block.material): memoryview(bytearray(block.material)) for block in blocks})
 
 
 class KeyNetwork:

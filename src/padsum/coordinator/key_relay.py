@@ -55,6 +55,10 @@ class KeyRelay:
         self._problems: dict[int, tuple[float, tuple[KeyProblem, ...]]] = {}
 
     def handle_report(self, hospital_id: int, report: KeyReport) -> None:
+        if report.payloads.keys() == {hospital_id}:
+            # An upload awaits this echo (keys/draw_fence.py).
+            self._send(hospital_id, KeyForward([(hospital_id, report.payloads[hospital_id])], None))
+            return
         if not self._pending:
             asyncio.get_running_loop().call_later(FORWARD_INTERVAL_S, self._forward_payloads)
         # Every report gets a reply, which shows that the session works.

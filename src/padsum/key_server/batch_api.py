@@ -80,7 +80,9 @@ class BatchApi:
         stock_bytes, rates = np.zeros(len(pools), "<i8"), np.zeros(len(pools), "<f8")
         if len(pools):
             self._service.drain.record_stock_call(hospital_id)
-        is_link = (pools != NO_POOL) & (not self._service.drain.is_active)
+        # A plan's timeout is at most the `min_lifetime_s` of the stock from which it is made.
+        is_serving = self._service.plan_draws.can_serve_plans(message.min_lifetime_s, now)
+        is_link = (pools != NO_POOL) & (is_serving and not self._service.drain.is_active)
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)
         rates[is_link] = links.get_rates(pools)

@@ -64,6 +64,9 @@ async def run_key_server(
         # The roster file marks the first start for `create_link_table`, so it precedes the first delivery.
         await membership.writer.wait_for_writes()
         membership.require_current_machine()
+        if not config.supply.standard_only:
+            service.plan_draws.open_file(config.data_directory, service.links.clock())
+            stack.callback(lambda: service.plan_draws.close_file(service.links.clock()))
         application = create_application(service, membership, config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):

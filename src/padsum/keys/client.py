@@ -15,6 +15,7 @@ from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys.batch import BatchSource
 from padsum.keys.device import get_call_path
+from padsum.keys.draw_fence import DrawCounter, DrawFence
 from padsum.keys.endpoint import Endpoint, is_task_running
 from padsum.keys.health import HealthTests
 from padsum.keys.link import BufferedLink
@@ -83,6 +84,10 @@ class KeyClient:
         self._draw_limit_bytes_per_s: float | None = None
         self._term: int | None = None
         self._draws = DrawSummary()
+        self._session_count = 0
+        self._fence: DrawFence | None = None
+        self._send: Callable[[KeyReport], object] = lambda _: None
+        self._is_connected: Callable[[], bool] = lambda: False
         self._forwarded_at = math.inf
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
         self._totals_file = KeyTotalsFile(data_directory)
@@ -107,6 +112,7 @@ class KeyClient:
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         """Fill the buffers, and pass reports for the leader to `send` while `is_connected()`, until cancelled."""
+        self._send, self._is_connected = send, is_connected
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._totals_file.run())
             await self._poll_sources(send, is_connected)
@@ -146,6 +152,9 @@ class KeyClient:
         """
         is_continued = (term, planned_draws) == (self._term, self._draws)
         self._term, self._draws = term, planned_draws
+        self._session_count += 1
+        if self._fence is not None:
+            self._fence.end_session()
         if is_continued:
             self._handle_message_loss()
             return
@@ -160,7 +169,9 @@ class KeyClient:
         self._check_leader_silence(now)
         self._forwarded_at = now
         for peer_id, payload in message.payloads:
-            if (link := self._buffered_links.get(peer_id)) is not None:
+            if peer_id == self._hospital_id and self._fence is not None:
+                self._fence.handle_echo(payload)
+            elif (link := self._buffered_links.get(peer_id)) is not None:
                 link.handle_payload(payload, now)
                 if link.received_offers:
                     cast(StandardSource, self._sources_by_peer[peer_id]).start_fetch(peer_id)
@@ -184,15 +195,20 @@ class KeyClient:
     ) -> dict[int, Pad]:
         """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`.
 
-        A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that.
+        A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that, so buffered
+        pads pass a DrawFence. Raise InvariantError if another run from a memory snapshot has drawn.
         A key server without a reply is awaited for at least `min_timeout_s`.
         """
-        peer_ids = tuple(peer_ids)
+        peer_ids, session_count = tuple(peer_ids), self._session_count
         requests = [
             source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s)
             for source, group in self._group_peers(peer_ids).items()
         ]
         pads = self._merge_pads(await gather_results(requests))
+        if pads.keys() & self._buffered_links.keys() and not await self._confirm_draw(session_count, void_after_s):
+            for pad in pads.values():
+                pad.destroy()
+            return {}
         # A failed link keeps its buffer, from which another run may have drawn this round's pad.
         if all(peer_id in pads or peer_id not in self._buffered_links for peer_id in peer_ids):
             self._draws = self._draws.add_round(round_id)
@@ -259,6 +275,16 @@ class KeyClient:
         self._set_links({})
         await asyncio.gather(*(source.endpoint.close() for _, source in self._sources))
 
+    async def _confirm_draw(self, session_count: int, timeout_s: float) -> bool:
+        """`session_count` is that from before the draw."""
+        if self._fence is None or session_count != self._session_count or not self._is_connected():
+            return False
+        return await self._fence.confirm_draw(self._send_nonce, timeout_s)
+
+    def _send_nonce(self, nonce: bytes) -> None:
+        """The leader returns a payload for this hospital itself. That of 0.5.0 also reads the report's problems."""
+        self._send(KeyReport({self._hospital_id: nonce}, tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])))
+
     def _check_leader_silence(self, now: float) -> None:
         """The leader answers every report. A session can end and restart between two polls."""
         if now > self._forwarded_at + 2 * REPORT_INTERVAL_S:
@@ -319,6 +345,7 @@ class KeyClient:
         endpoint = create_endpoint(self._settings, device, sae_id, self._contexts.get_context(device))
         source: KeySource
         if device.standard_only:
+            self._fence = self._fence or DrawFence(DrawCounter(self._data_directory))
             # The federation's own key servers deliver each key once, even across their restarts.
             guard = (
                 RepeatGuard(0.0 if device.drain_pools else device.require_key_age_s(), device.lifetime_s)
