@@ -3,22 +3,10 @@
 import pytest
 from aiohttp import web
 
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.waiting import wait_until_async
 
 
-@pytest.mark.parametrize(
-    "detail_bytes",
-    [
-        1000,
-        pytest.param(
-            6000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=KnownIssueError, reason="a reply above max_reply_bytes loses its status code"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("detail_bytes", [1000, 6000, 3_000_000])
 async def test_refusal_of_a_repeated_fetch_passes_the_repeat_test(device, relay, detail_bytes):
     def refuse_unknown_keys(call, request):
         if call == "dec_keys" and not any(key_id.encode() in request._read_bytes for key_id in device.copies):
@@ -32,5 +20,14 @@ async def test_refusal_of_a_repeated_fetch_passes_the_repeat_test(device, relay,
     refusals, device.intercept = [], refuse_unknown_keys
     await device.start_clients()
     await wait_until_async(is_decided)
-    with mark_known_issue():
-        assert await relay.get_stock() >= relay.pad_bytes
+    assert await relay.get_stock() >= relay.pad_bytes
+
+
+async def test_probe_accepts_a_status_with_a_large_extension(device, relay):
+    device.status["status_extension"] = {"inventory": "x" * 20_000}
+    await device.start_clients()
+    endpoint = relay.clients[0]._sources_by_peer[1].endpoint
+    await endpoint._probe_task
+    endpoint._is_unresponsive, endpoint.is_reachable = True, False
+    await endpoint._probe_server()
+    assert endpoint.is_reachable

@@ -82,3 +82,10 @@ async def test_invalid_reply_is_not_quoted_and_ends_only_its_connection(server, 
     with pytest.raises(OSError, match=f"^{expected_message}$"):
         await server.send_request()
     assert (await server.send_request()).body == b"ok"
+
+
+async def test_oversized_error_reply_keeps_its_status_and_ends_only_its_connection(server):
+    server.replies += [b"HTTP/1.1 503 Busy\r\nContent-Length: 9000\r\n\r\n" + b"x" * 5000, OK_REPLY]
+    head, body = await server.send_request()
+    assert (head.code, body) == (503, b"x" * 100)
+    assert (await server.send_request()).body == b"ok"

@@ -26,7 +26,9 @@ async def proxy_server():
         yield server
 
 
-@pytest.mark.parametrize("status", ["200 OK", "204 No Content"])
+@pytest.mark.parametrize(
+    "status", ["200 OK", "204 No Content", "200", "200 OK\nVia: a", "100 Continue\r\n\r\nHTTP/1.0 200 OK"]
+)
 @pytest.mark.parametrize(("host", "expected_target"), [("::1", "[::1]:7400"), ("a.example", "a.example:7400")])
 async def test_any_successful_status_opens_the_tunnel(proxy_server, status, host, expected_target):
     proxy_server.status = status
@@ -37,6 +39,13 @@ async def test_any_successful_status_opens_the_tunnel(proxy_server, status, host
 async def test_refusal_names_the_status(proxy_server):
     proxy_server.status = "407 Proxy Authentication Required"
     with pytest.raises(OSError, match=proxy_server.status):
+        await open_tunnel(parse_proxy(proxy_server.url, "", "proxy"), Address("a.example", 7400), 30)
+
+
+@pytest.mark.parametrize("status", ["OK", "100 Continue", "200 OK\r\nVia: " + "a" * 200_000], ids=len)
+async def test_invalid_reply_opens_no_tunnel(proxy_server, status):
+    proxy_server.status = status
+    with pytest.raises(OSError, match="the proxy sent no HTTP reply"):
         await open_tunnel(parse_proxy(proxy_server.url, "", "proxy"), Address("a.example", 7400), 30)
 
 

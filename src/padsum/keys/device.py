@@ -12,7 +12,7 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.keys.buffer import Block
-from padsum.keys.endpoint import Endpoint, Reply
+from padsum.keys.endpoint import MAX_STATUS_BYTES, Endpoint, Reply
 from padsum.keys.etsi import (
     STANDARD_PREFIX,
     DeviceStatus,
@@ -31,7 +31,6 @@ from padsum.tasks import gather_results
 
 Message = TypeVar("Message")
 
-MAX_STATUS_BYTES = 64 << 10
 MAX_REQUESTED_KEY_BYTES = 64 << 10
 # A pad wastes the rest of its last key, so the smallest pad has TARGET_KEYS_PER_PAD. It has fewer, down to
 # MIN_KEYS_PER_PAD, only where the largest pad would have more than MAX_KEYS_PER_PAD, which cost requests and IDs.

@@ -39,6 +39,7 @@ MAX_LATENCY_SAMPLE_BYTES = 64 << 10
 MIN_RETRY_AFTER_S = 0.25
 MAX_RETRY_AFTER_S = 30.0
 MAX_ERROR_BYTES = 4096
+MAX_STATUS_BYTES = 64 << 10
 ERROR_LOG_INTERVAL_S = 60.0
 # An idle connection is closed after this long. Firewalls and load balancers commonly drop one silently after 60 s.
 KEEPALIVE_TIMEOUT_S = 45.0
@@ -203,14 +204,14 @@ class Endpoint:
 
     async def _probe_server(self) -> None:
         timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_PROBE_TIMEOUT_S
-        while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s, Transfer()) is None:
+        while await self._await_reply(self.probe_paths[0], None, MAX_STATUS_BYTES, timeout_s, Transfer()) is None:
             self.probe_paths.rotate(-1)
             if not self._is_unresponsive:
                 return
             # Longer timeouts admit a handshake with an overloaded server.
             timeout_s = min(timeout_s + 0.5, MAX_PROBE_TIMEOUT_S)
             if not is_task_running(self._long_probe_task):
-                probe = self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, MAX_TIMEOUT_S, Transfer())
+                probe = self._await_reply(self.probe_paths[0], None, MAX_STATUS_BYTES, MAX_TIMEOUT_S, Transfer())
                 self._long_probe_task = self.start_task(probe)
 
     async def _await_reply(

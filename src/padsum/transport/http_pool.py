@@ -50,7 +50,10 @@ class HttpPool:
     async def send_request(
         self, path: str, body: bytes | None, max_reply_bytes: int, observe_socket: Callable[[socket.socket], None]
     ) -> HttpReply:
-        """POST `body`, or GET if it is None. `path` must be percent-encoded. Raise OSError without a whole reply."""
+        """POST `body`, or GET if it is None. `path` must be percent-encoded. Raise OSError without a whole reply.
+
+        An error reply keeps its status at any size: its body is truncated to `max_reply_bytes`.
+        """
         if body is None:
             request = b"GET %b HTTP/1.1\r\n%b\r\n" % (path.encode(), self._headers)
         else:
@@ -118,6 +121,12 @@ class HttpPool:
             while head.code < 200:
                 head, content = await connection.read()
             body = await _read_body(content, max_reply_bytes)
+            if len(body) > max_reply_bytes:
+                if head.code < 300:
+                    body[:] = bytes(len(body))
+                    raise HttpReplyError(f"the reply exceeds max_bytes={max_reply_bytes}")
+                connection.abort()
+                return HttpReply(head, body[:max_reply_bytes])
         except BaseException:
             connection.abort()
             raise
@@ -129,11 +138,9 @@ class HttpPool:
 
 
 async def _read_body(content: aiohttp.StreamReader, max_bytes: int) -> bytearray:
-    """Copy the body once, into a buffer that the caller can zero."""
+    """Copy the body once, into a buffer that the caller can zero. Stop once it exceeds `max_bytes`."""
     chunks, size_bytes = [], 0
-    while not content.at_eof():
+    while size_bytes <= max_bytes and not content.at_eof():
         chunks.append((await content.readchunk())[0])
         size_bytes += len(chunks[-1])
-        if size_bytes > max_bytes:
-            raise HttpReplyError(f"the reply exceeds max_bytes={max_bytes}")
     return bytearray().join(chunks)

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import http.client
 import ipaddress
+import re
 import socket
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -13,9 +14,17 @@ from urllib.parse import unquote_to_bytes, urlsplit
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
 
 from padsum.errors import ConfigError
+from padsum.transport.candidates import dial_candidates
+from padsum.transport.resolver import resolve_address
 from padsum.transport.tls import Address
 
 _LOOPBACK_HOSTS = "localhost,127.0.0.0/8,::1"
+_MAX_REPLY_BYTES = 64 << 10
+_HEADERS = rb"\r?\n(?:[^\r\n]+\r?\n)*\r?\n"
+# Any interim replies, and the final one's status line and headers.
+_FINAL_HEAD_PATTERN = re.compile(
+    rb"(?:HTTP/1\.\d +1\d\d[^\r\n]*%b)*HTTP/1\.\d +(?P<status>[2-9]\d\d[^\r\n]*)%b" % (_HEADERS, _HEADERS)
+)
 
 
 @dataclass(frozen=True)
@@ -84,34 +93,33 @@ def find_proxy(destination: Address) -> Proxy | None:
 
 
 async def open_tunnel(proxy: Proxy, destination: Address, timeout_s: float) -> socket.socket:
-    """Return a socket that is connected to `destination`. Raise OSError."""
-    connection = http.client.HTTPConnection(proxy.address.host, proxy.address.port, timeout_s)
+    """Return a socket that is connected to `destination`. Raise OSError.
 
-    def request_tunnel() -> None:
-        # `HTTPConnection.set_tunnel` omits an IPv6 address's brackets, and accepts only 200 of the 2xx codes that
-        # open a tunnel (RFC 9110, section 9.3.6).
-        connection.putrequest("CONNECT", str(destination), skip_host=True, skip_accept_encoding=True)
-        for name, value in {"Host": str(destination), **proxy.headers}.items():
-            connection.putheader(name, value)
-        connection.endheaders()
-        with http.client.HTTPResponse(connection.sock, method="CONNECT") as response:
-            response.begin()
-            if not 200 <= response.status < 300:
-                raise ConnectionError(f"the proxy replied with status={response.status} {response.reason}")
-
-    attempt = asyncio.get_running_loop().run_in_executor(None, request_tunnel)
-
-    def discard_attempt(_: object) -> None:
-        attempt.exception()
-        connection.close()
-
-    try:
-        await asyncio.wait([attempt])
-        attempt.result()
-    except BaseException as error:
-        attempt.add_done_callback(discard_attempt)
-        if isinstance(error, http.client.HTTPException):
-            raise ConnectionError(f"the proxy sent no HTTP reply ({type(error).__name__})") from None
-        raise
-    tunnel: socket.socket = connection.sock
+    A proxy may leave a request open for a minute, so this takes no thread, and a cancellation closes the socket.
+    """
+    headers = "".join(f"{name}: {value}\r\n" for name, value in proxy.headers.items())
+    target = str(Address(destination.host.encode("idna").decode(), destination.port))
+    request = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{headers}\r\n"
+    async with asyncio.timeout(timeout_s):
+        tunnel = await dial_candidates(await resolve_address(proxy.address))
+        try:
+            await asyncio.get_running_loop().sock_sendall(tunnel, request.encode())
+            await _await_success(tunnel)
+        except BaseException:
+            tunnel.close()
+            raise
     return tunnel
+
+
+async def _await_success(tunnel: socket.socket) -> None:
+    """Any 2xx code opens a tunnel (RFC 9110, section 9.3.6). The TLS client speaks first, so no byte follows it."""
+    received = b""
+    while len(received) < _MAX_REPLY_BYTES and (
+        chunk := await asyncio.get_running_loop().sock_recv(tunnel, _MAX_REPLY_BYTES)
+    ):
+        received += chunk
+        if head := _FINAL_HEAD_PATTERN.match(received):
+            if not head["status"].startswith(b"2"):
+                raise ConnectionError(f"the proxy replied with status={head['status'].decode('latin-1').strip()}")
+            return
+    raise ConnectionError("the proxy sent no HTTP reply")
