@@ -37,7 +37,7 @@ plus swap, and so permits swapping under global pressure.
 | Rename the setting | Breaks the files that did state it |
 | A 600 needs `key_age_is_confirmed`, which `init` and `member add` store beside a typed one | Chosen. The mark travels with the value through every rewrite, and old files still open |
 
-One gap remains: `init` takes its input as typed, also if that is an old authority's `federation.toml`.
+`init` first took all of its input as typed, [also an old authority's `federation.toml`](../bugs/init-confirmed-a-stored-key-age.md).
 
 ## Draining a dedicated pool
 

@@ -1,3 +1,6 @@
+import shutil
+from pathlib import Path
+
 import pytest
 
 from padsum.config.federation import HospitalSpec, parse_federation
@@ -10,6 +13,7 @@ from padsum.operations.authority import load_authority
 from padsum.operations.doctor import check_bundle
 from padsum.operations.membership import add_hospital, replace_key
 from padsum.operations.provision import provision_federation
+from tests.operations.test_succession import run_command
 
 CONFIRMATION = "key_age_is_confirmed = true\n"
 AGE = "max_key_age_s = 600.0\n"
@@ -72,3 +76,19 @@ def test_rebuilt_bundle_does_not_confirm_a_default_that_the_authority_has_stored
     (tmp_path / "hospital-0").rename(tmp_path / "sent")
     with pytest.raises(ConfigError, match="may be the default of an earlier release"):
         check_key_ages(replace_key(load_authority(tmp_path), "hospital-0"))
+
+
+def test_init_does_not_confirm_a_default_that_an_authority_has_stored(tmp_path):
+    run_init(tmp_path / "old", max_key_age_s=600)
+    run_command("init", path := tmp_path / "old/authority/federation.toml", "--output", tmp_path / "confirmed")
+    replace_text(copy := Path(shutil.copy(path, tmp_path)), CONFIRMATION)
+    with pytest.raises(ConfigError, match=r"hospital\[0\]\.key_device\.max_key_age_s = 600 may be the default"):
+        run_command("init", copy, "--output", tmp_path / "new")
+    assert not (tmp_path / "new").exists()
+
+
+def test_init_confirms_the_same_age_in_a_file_that_a_person_has_written(tmp_path):
+    table = '[[hospital]]\n[[hospital.key_device]]\naddress = "127.0.0.1:9"\nlifetime_s = 900\n' + AGE
+    (path := tmp_path / "federation.toml").write_text(table * 12)
+    run_command("init", path, "--output", tmp_path / "new")
+    assert load_hospital_config(tmp_path / "new/hospital-0").keys.devices[0].key_age_is_confirmed

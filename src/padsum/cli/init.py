@@ -18,14 +18,18 @@ def provision_bundles(
     The file `hospital_count = 12` alone describes a federation on this machine.
     """
     from padsum.config.address import is_loopback
-    from padsum.config.federation import load_federation, require_address
+    from padsum.config.federation import parse_federation, require_address
+    from padsum.config.key_devices import check_stated_key_ages
     from padsum.config.nodes import AUTHORITY_DIRECTORY_NAME, load_operator_config
+    from padsum.config.toml import read_table
     from padsum.operations.authority_keys import read_new_passphrase
     from padsum.operations.enrolment import read_request
     from padsum.operations.joining import get_authority_fingerprint
     from padsum.operations.provision import get_request_paths, provision_federation
 
-    federation, passphrase = load_federation(federation_path), read_new_passphrase() if has_passphrase else None
+    federation = parse_federation(table := read_table(federation_path), federation_path, federation_path.parent)
+    check_stated_key_ages(table, federation_path)
+    passphrase = read_new_passphrase() if has_passphrase else None
     federation = provision_federation(federation, output_directory, passphrase=passphrase)
     policy = federation.get_policy()
     print(

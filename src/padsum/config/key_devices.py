@@ -2,16 +2,21 @@
 
 import itertools
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from padsum.config.keys import KeyDevice, KeySupply, find_device, list_linked_ids, list_provisioned_hubs
 from padsum.config.nodes import CONFIG_FILE_NAME, HospitalConfig
+from padsum.config.toml import Table
 from padsum.errors import ConfigError
 from padsum.protocol.roster import Roster, SaeName
 
 # Releases up to 0.4.0 stored this `max_key_age_s` for a device whose table stated none.
 FORMER_DEFAULT_KEY_AGE_S = 600.0
+# They stored all of these keys, even the empty ones.
+STORED_DEVICE_KEYS = {"peer_ids", "peer_sae_ids", "standard_only", "lifetime_s", "max_key_age_s"}
+CONFIRMATION_KEY = "key_age_is_confirmed"
 
 
 def check_key_ages(config: HospitalConfig) -> None:
@@ -23,11 +28,24 @@ def check_key_ages(config: HospitalConfig) -> None:
         except ConfigError as error:
             raise ConfigError(f"{path}: keys.devices[{index}]: {error}") from None
         if age_s == FORMER_DEFAULT_KEY_AGE_S and not device.key_age_is_confirmed:
-            raise ConfigError(
-                f"{path}: keys.devices[{index}].max_key_age_s = {age_s:g} may be the default of an earlier release. "
-                f'Set it to the age of the oldest key that "{device.address}" delivers, as its vendor states it. '
-                f"If that is {age_s:g} s, add key_age_is_confirmed = true on the next line"
-            )
+            raise _build_default_age_error(f"{path}: keys.devices[{index}]", device.address)
+
+
+def check_stated_key_ages(table: Table, source: Path) -> None:
+    """Raise ConfigError if the valid federation `table` has a device's table that an earlier release has filled in."""
+    for hospital_id, hospital in enumerate(table.get("hospital", ())):
+        for device in hospital.get("key_device", ()):
+            is_stored = device.keys() >= STORED_DEVICE_KEYS and device["standard_only"]
+            if is_stored and device["max_key_age_s"] == FORMER_DEFAULT_KEY_AGE_S and not device.get(CONFIRMATION_KEY):
+                raise _build_default_age_error(f"{source}: hospital[{hospital_id}].key_device", device["address"])
+
+
+def _build_default_age_error(location: str, address: object) -> ConfigError:
+    return ConfigError(
+        f"{location}.max_key_age_s = {FORMER_DEFAULT_KEY_AGE_S:g} may be the default of an earlier release. "
+        f'Set it to the age of the oldest key that "{address}" delivers, as its vendor states it. '
+        f"If that is {FORMER_DEFAULT_KEY_AGE_S:g} s, add {CONFIRMATION_KEY} = true on the next line"
+    )
 
 
 def confirm_key_ages(devices: Sequence[KeyDevice]) -> tuple[KeyDevice, ...]:
