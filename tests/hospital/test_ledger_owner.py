@@ -9,18 +9,15 @@ import pytest
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_hospital_config
-from padsum.errors import ConfigError
 from padsum.hospital.ledger_copies import open_ledger
 from padsum.learning.privacy.accounts import JobAccount
 from padsum.operations.provision import provision_federation
 from padsum.operations.site_ledger import confirm_charges
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 OWNER_ID = 4321
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changes the owner of files")
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the ledger's copies become root's owner-only files")
 def test_confirmation_by_root_leaves_the_ledger_to_the_owner_of_the_bundle():
     # The owner cannot enter the parents of `tmp_path`.
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
@@ -29,10 +26,6 @@ def test_confirmation_by_root_leaves_the_ledger_to_the_owner_of_the_bundle():
         (ledger := open_ledger(config)).update_account("1", lambda _: JobAccount(state="uncertain"))
         ledger.flush()
         subprocess.run(["chown", "-R", f"{OWNER_ID}:{OWNER_ID}", directory], check=True)
-        try:
-            assert confirm_charges(config, (), print) == 1
-        except ConfigError as error:
-            assert "owner" in str(error)
+        assert confirm_charges(config, (), print) == 1
         foreign_paths = [path for path in Path(directory).rglob("*") if path.stat().st_uid != OWNER_ID]
-    with mark_known_issue():
-        assert not foreign_paths
+    assert not foreign_paths

@@ -9,6 +9,7 @@ from padsum.hospital.ledger_copies import open_ledger
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.accounts import JobAccount
 from padsum.operations.site_results import find_job_id
+from padsum.operations.transaction import act_as_owner
 from padsum.storage import lock_directory
 
 
@@ -19,7 +20,7 @@ def confirm_charges(
 
     `review_changes` gets their description first, and may raise.
     """
-    with ExitStack() as stack:
+    with act_as_owner(config.bundle_directory), ExitStack() as stack:
         try:
             stack.enter_context(lock_directory(config.data_directory))
         except PadsumError as error:

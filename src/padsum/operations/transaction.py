@@ -108,7 +108,7 @@ def open_transaction(directory: Path, owner_path: Path | None = None) -> Iterato
         _move_committed_files(directory)
         shutil.rmtree(directory / STAGING_DIRECTORY_NAME, ignore_errors=True)
         yield (transaction := Transaction(directory))
-        with _act_as_owner(owner_path or directory):
+        with act_as_owner(owner_path or directory):
             transaction.commit()
 
 
@@ -125,12 +125,12 @@ def _move_committed_files(directory: Path) -> None:
         path_exists(committed_directory := directory / COMMITTED_DIRECTORY_NAME)
         and not committed_directory.is_symlink()
     ):
-        with _act_as_owner(committed_directory):
+        with act_as_owner(committed_directory):
             merge_directory(committed_directory, directory)
 
 
 @contextmanager
-def _act_as_owner(directory: Path) -> Iterator[None]:
+def act_as_owner(directory: Path) -> Iterator[None]:
     """Root writes as the owner of `directory`: the daemon can read the files, and its symbolic links gain nothing."""
     status, group_id = directory.stat(), os.getegid()
     if os.geteuid() != 0 or status.st_uid == 0:
