@@ -1,55 +1,133 @@
 """The manual tells operators to repeat a command that was interrupted."""
 
 import asyncio
-import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator import requests
-from padsum.errors import PadsumError
 from padsum.learning.job import create_vector_job
 from padsum.operations.client import OperatorClient
 from padsum.operations.jobs import start_job
 from padsum.operations.provision import provision_federation
+from padsum.operations.submissions import SUBMISSIONS_DIRECTORY_NAME
 from tests.operations.test_succession import fresh_sessions
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.terms import MemoryLog, run_term
 
 __all__ = ["fresh_sessions"]
 
+JOB = create_vector_job(10)
+
 
 class LocalClient(OperatorClient):
-    """With `is_interrupted`, the command is cancelled between the commit of its job and the reply."""
+    """Like a real request, a start goes on at the leader if its command is cancelled."""
 
-    def __init__(self, config, control, is_interrupted):
+    def __init__(self, config, control):
         super().__init__(config)
-        self._control, self._is_interrupted = control, is_interrupted
+        self._control, self.starts, self.has_sent, self.may_reply = control, [], asyncio.Event(), asyncio.Event()
+        self.may_reply.set()
+
+    @property
+    def jobs(self):
+        return self._control.term.leader.state.jobs
 
     async def call_leader(self, request, *_):
         match request:
             case requests.GetRoster():
                 return self._control.term.leader.sessions.roster
+            case requests.ListJobs():
+                return [
+                    requests.JobInfo(job.number, 0, job_id=key, status=job.status) for key, job in self.jobs.items()
+                ]
+            case requests.GetModel(None, number):
+                (job_id,) = (key for key, job in self.jobs.items() if job.number == number)
+                return requests.StoredModel(0, (await self._control.term.load_whole_model(job_id)).serialize())
             case requests.ReserveJobNumber():
                 return await self._control.reserve_number()
             case requests.StartJob():
-                reply = await self._control.start_job(request)
-                if self._is_interrupted:
-                    raise asyncio.CancelledError
+                self.starts.append(asyncio.create_task(self._control.start_job(request)))
+                self.has_sent.set()
+                reply = await asyncio.shield(self.starts[-1])
+                await self.may_reply.wait()
                 return reply
         raise NotImplementedError(request)
 
+    async def start_and_interrupt(self, job):
+        self.may_reply.clear()
+        command = asyncio.create_task(start_job(self, job, None, print))
+        await self.has_sent.wait()
+        command.cancel()
+        await asyncio.wait([command])
+        self.may_reply.set()
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="each call of `padsum job start` draws a new job ID")
-async def test_repetition_of_an_interrupted_start_spends_no_second_budget(tmp_path):
+
+@pytest.fixture
+def config(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
-    config, job = load_operator_config(tmp_path), create_vector_job(10)
-    async with run_term(memory_log := MemoryLog()) as control:
-        with pytest.raises(asyncio.CancelledError):
-            await start_job(LocalClient(config, control, is_interrupted=True), job, None, print)
-        assert len(memory_log.state.jobs) == 1
-        with contextlib.suppress(PadsumError):
-            await start_job(LocalClient(config, control, is_interrupted=False), job, None, print)
-    with mark_known_issue():
-        assert len(memory_log.state.jobs) == 1
+    return load_operator_config(tmp_path)
+
+
+async def test_repetition_of_an_interrupted_start_spends_no_second_budget(config):
+    async with run_term(MemoryLog()) as control:
+        await (client := LocalClient(config, control)).start_and_interrupt(JOB)
+        await client.starts[0]
+        submission = await start_job(client, JOB, None, (messages := []).append)
+        assert list(client.jobs) == [submission.model.job_id]
+        assert messages == ["An interrupted command has already started this job as number 1."]
+        assert (await start_job(client, JOB, None, print)).number == 2
+
+
+async def test_repetition_waits_for_a_commit_that_is_in_progress(config, monkeypatch):
+    async def commit_slowly(*arguments):
+        has_begun.set()
+        await may_commit.wait()
+        return await commit_change(*arguments)
+
+    async with run_term(MemoryLog()) as control:
+        has_begun, may_commit, commit_change = asyncio.Event(), asyncio.Event(), control.term.commit_change
+        monkeypatch.setattr(control.term, "commit_change", commit_slowly)
+        await (client := LocalClient(config, control)).start_and_interrupt(JOB)
+        await has_begun.wait()
+        client.has_sent.clear()
+        repetition = asyncio.create_task(start_job(client, JOB, None, print))
+        await client.has_sent.wait()
+        await asyncio.wait(client.starts[1:], timeout=10)
+        may_commit.set()
+        assert [(await repetition).model.job_id] == list(client.jobs)
+
+
+async def test_repetition_starts_a_job_whose_request_was_lost(config):
+    async with run_term(MemoryLog()) as control:
+        await (client := LocalClient(config, control)).start_and_interrupt(JOB)
+        await client.starts[0]
+    async with run_term(MemoryLog()) as control:
+        submission = await start_job(client := LocalClient(config, control), JOB, None, pytest.fail)
+        assert list(client.jobs) == [submission.model.job_id]
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_start_with_other_settings_or_after_a_stop_is_no_repetition(config, is_stopped):
+    async with run_term(MemoryLog()) as control:
+        await (client := LocalClient(config, control)).start_and_interrupt(JOB)
+        await client.starts[0]
+        if is_stopped:
+            await control.change_job(requests.SetJobStatus("stopped"), lambda: True)
+        submission = await start_job(client, JOB if is_stopped else replace(JOB, name="other"), None, pytest.fail)
+        assert submission.number == 2
+
+
+async def test_concurrent_starts_of_equal_jobs_are_no_repetitions(config):
+    async with run_term(MemoryLog()) as control:
+        client = LocalClient(config, control)
+        await asyncio.gather(*(start_job(client, JOB, None, pytest.fail) for _ in range(3)))
+        assert len(client.jobs) == 3
+    assert not list((config.data_directory / SUBMISSIONS_DIRECTORY_NAME).iterdir())
+
+
+async def test_start_that_cannot_be_recorded_says_so(config):
+    config.data_directory.write_text("no directory")
+    async with run_term(MemoryLog()) as control:
+        assert (await start_job(LocalClient(config, control), JOB, None, (messages := []).append)).number == 1
+    assert "check `padsum job list`" in messages[0]

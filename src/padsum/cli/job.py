@@ -128,7 +128,9 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
         typer.echo(f"Would {'queue' if is_queued else 'start'} {description}")
     else:
         typer.echo(f"{'Queued' if is_queued else 'Started'} {description} Select it with --job {number}.")
-    typer.echo("\n".join([_describe_privacy(model.progress), *notes]))
+    typer.echo(
+        "It has finished." if model.progress.is_finished else "\n".join([_describe_privacy(model.progress), *notes])
+    )
     return model.job_id
 
 

@@ -413,6 +413,10 @@ class ReplayedModel(GlobalModel):
         yield self.frozen.serialize()
 
 
+def generate_job_id() -> str:
+    return secrets.token_hex(8)
+
+
 def create_model(
     job: JobSpec,
     initial_parameters: FloatArray | None = None,
@@ -420,6 +424,7 @@ def create_model(
     job_number: int = 1,
     is_warm_start: bool = False,
     cluster_version: int = CLUSTER_VERSION,
+    job_id: str | None = None,
 ) -> GlobalModel:
     """Return the first version of a new job, in the latest format that the committed `cluster_version` allows.
 
@@ -442,7 +447,7 @@ def create_model(
         tensors = remove_fingerprint(job.tensors, CODE_FINGERPRINT_NAMES)
         job = replace(job, tensors=tensors, shares_unprotected_model=msgspec.UNSET)
     digest = compute_parameter_digest(parameters)
-    statement = JobStatement(secrets.token_hex(8), 0, job, digest, job_number=job_number)
+    statement = JobStatement(job_id or generate_job_id(), 0, job, digest, job_number=job_number)
     if cluster_version >= 2:
         statement = replace(statement, model_format=FORMAT_VERSION)
     return _build_first_version(sign_statement(statement, signer), parameters, is_warm_start)

@@ -3,15 +3,17 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from padsum.clock import get_monotonic_time
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
-from padsum.coordinator.requests import JobNumberTakenError, JobStateError, ScheduleJob
+from padsum.coordinator.requests import JobInfo, JobNumberTakenError, JobStateError, ScheduleJob
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
@@ -26,7 +28,15 @@ from padsum.learning.job import (
     remove_schedule,
     set_default_label_policy,
 )
-from padsum.learning.model import GlobalModel, create_model, get_min_rounds, has_settings, load_model, sign_update
+from padsum.learning.model import (
+    GlobalModel,
+    create_model,
+    generate_job_id,
+    get_min_rounds,
+    has_settings,
+    load_model,
+    sign_update,
+)
 from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_default_duration, set_partition_count
@@ -34,12 +44,13 @@ from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import Weights, load_weights
-from padsum.operations.client import OperatorClient
+from padsum.operations.client import LEADER_RETRY_S, REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.results import fetch_progress
 from padsum.operations.study_jobs import check_measurable
+from padsum.operations.submissions import reserve_job_id
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import JobSchedule
-from padsum.protocol.operators import verify_operator_signature
+from padsum.protocol.operators import is_disinherited, verify_operator_signature
 
 WarningCallback = Callable[[str], object]
 
@@ -62,8 +73,54 @@ async def start_job(
 ) -> Submission:
     """Sign `job`, and start or queue it. A plug-in trainer runs here once, for its parameters.
 
+    If an interrupted call with these arguments has started a job that is not stopped, return that one instead.
     Concurrent calls may share `client`. With `is_dry_run`, the leader only checks the job.
     """
+    send_job = partial(_send_job, client, job, initial_model, report_warning, is_dry_run)
+    if is_dry_run:
+        return await send_job(generate_job_id())
+    weights, _ = await asyncio.to_thread(_load_initial_model, initial_model)
+    while True:
+        with reserve_job_id(client.config, job, weights, report_warning) as (job_id, is_repeated):
+            if not is_repeated:
+                return await send_job(job_id)
+            if (info := await _find_job(client, job_id, 0)) is None:
+                try:
+                    return await send_job(job_id)
+                except JobStateError as error:
+                    if job_id not in str(error):
+                        raise
+                # The leader knows the ID from a commit that is in progress, or from a log that a recovery has lost.
+                info = await _find_job(client, job_id, REQUEST_TIMEOUT_S)
+            if info is not None and info.status != "stopped":
+                report_warning(f"An interrupted command has already started this job as number {info.number}.")
+                stored = await client.get_model(None, info.number)
+                model = await asyncio.to_thread(load_model, stored.model)
+                return Submission(model, info.number, info.status == "queued", [])
+        if info is None:
+            raise JobStateError(
+                f"an interrupted command has sent this job as job_id={job_id}, which the leader does not list; "
+                "check `padsum job list`, because a repetition now starts a new job"
+            )
+
+
+async def _find_job(client: OperatorClient, job_id: str, timeout_s: float) -> JobInfo | None:
+    deadline = get_monotonic_time() + timeout_s
+    while True:
+        info = next((info for info in await client.list_jobs() if info.job_id == job_id), None)
+        if info is not None or get_monotonic_time() >= deadline:
+            return info
+        await asyncio.sleep(LEADER_RETRY_S)
+
+
+async def _send_job(
+    client: OperatorClient,
+    job: JobSpec,
+    initial_model: Path | Weights | None,
+    report_warning: WarningCallback,
+    is_dry_run: bool,
+    job_id: str,
+) -> Submission:
     signer = client.config.load_signer()
     roster = await client.get_roster()
     job = set_partition_count(set_default_label_policy(job), roster.next_hospital_id)
@@ -79,7 +136,7 @@ async def start_job(
     while True:
         number = 1 if is_dry_run else await client.reserve_job_number()
         model = await asyncio.to_thread(
-            create_model, job, parameters, signer, number, initial_model is not None, roster.cluster_version
+            create_model, job, parameters, signer, number, weights is not None, roster.cluster_version, job_id
         )
         # A new leader does not know its predecessor's reservations.
         with contextlib.suppress(JobNumberTakenError):
@@ -159,6 +216,8 @@ def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bo
         return False
     # The job of a revoked operator is signed again by an update.
     roster = replace(client.signed_roster.roster, revoked_keys=())
+    if is_disinherited(signed.signature, roster):
+        return False
     verify_operator_signature(
         signed.signature, "job", signed.content, client.config.load_authority_certificate(), roster
     )

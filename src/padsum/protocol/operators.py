@@ -69,6 +69,17 @@ def is_certified(certificate: x509.Certificate, authority_certificate: x509.Cert
     )
 
 
+def is_disinherited(signed: OperatorSignature, roster: Roster) -> bool:
+    """Return whether a former authority has certified the signer's key, and its successor has not inherited that."""
+    try:
+        certificate = x509.load_der_x509_certificate(signed.certificate)
+    except (ValueError, x509.InvalidVersion):
+        return False
+    issuers = (x509.load_der_x509_certificate(record.tls_certificate) for record in roster.authorities[:-1])
+    is_former = any(is_issued_by(certificate, issuer) for issuer in issuers)
+    return is_former and describe_certified_key(certificate) not in roster.inherited_keys
+
+
 class OperatorSigner:
     def __init__(self, certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey) -> None:
         self.name = get_common_name(certificate).removeprefix(OPERATOR_NAME_PREFIX)
@@ -87,8 +98,10 @@ def verify_operator_signature(
     statement: object,
     authority_certificate: x509.Certificate,
     roster: Roster,
+    *,
+    allows_read_only: bool = False,
 ) -> str:
-    """Return the operator's name. Raise ProtocolError unless an operator with write access has signed `statement`.
+    """Return the operator's name. Raise ProtocolError unless an operator, by default with write access, has signed.
 
     The validity period is not checked, because a job outlasts a certificate. See `JobVerifier.check_expiry`.
     """
@@ -102,7 +115,7 @@ def verify_operator_signature(
     signer_name, public_key = get_common_name(certificate), certificate.public_key()
     if not signer_name.startswith(OPERATOR_NAME_PREFIX) or not isinstance(public_key, ec.EllipticCurvePublicKey):
         raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is not an operator")
-    if is_read_only(certificate):
+    if is_read_only(certificate) and not allows_read_only:
         raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is read-only")
     if roster.is_revoked(compute_key_digest(certificate), signer_name):
         raise ProtocolError(
