@@ -1,21 +1,21 @@
 """`padsum member remove` ends an operator's access."""
 
+import asyncio
 from http import HTTPStatus
 from unittest import mock
 
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
-from padsum.config.federation import Federation
+from padsum.config.federation import Federation, OperatorSpec
 from padsum.config.nodes import load_coordinator_config, load_operator_config
-from padsum.config.trust import install_trust
 from padsum.dashboard.server import create_application
 from padsum.operations.authority import load_authority
-from padsum.operations.membership import remove_member
+from padsum.operations.client import OperatorClient
+from padsum.operations.membership import add_operator, remove_member, replace_key
 from padsum.operations.provision import provision_federation
 from padsum.transport.sessions import apply_roster
-from tests.operations.test_succession import fresh_sessions
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from tests.operations.test_succession import fresh_sessions, rotate, run_command
 from tests.support.statuses import create_status
 
 __all__ = ["fresh_sessions"]
@@ -29,14 +29,76 @@ async def request_metrics(bundle_directory, token):
         return (await client.get("/metrics", headers={"Authorization": f"Bearer {token}"})).status
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="all operators share one token, which never changes")
-async def test_token_of_a_removed_operator_is_refused(tmp_path):
-    provision_federation(Federation(hospital_count=12, read_only_operators=("reader",)), tmp_path)
-    token = load_operator_config(tmp_path / "operator-reader").load_dashboard_token()
-    assert await request_metrics(tmp_path / "coordinator-0", token) == HTTPStatus.OK
-    remove_member(load_authority(tmp_path), "operator-reader")
-    apply_roster(signed_roster := load_authority(tmp_path).read_roster())
-    install_trust(load_coordinator_config(tmp_path / "coordinator-0"), signed_roster)
-    status_code = await request_metrics(tmp_path / "coordinator-0", token)
-    with mark_known_issue():
-        assert status_code == HTTPStatus.UNAUTHORIZED
+@pytest.fixture
+def directory(tmp_path):
+    provision_federation(Federation(hospital_count=12, read_only_operators=("reader", "ada")), tmp_path)
+    return tmp_path
+
+
+def read_token(directory, name):
+    """Return the operator's token after its next command."""
+    OperatorClient(config := load_operator_config(directory / f"operator-{name}")).close()
+    return config.load_dashboard_token()
+
+
+async def is_accepted(directory, token):
+    apply_roster(load_authority(directory).read_roster())
+    status_code = await request_metrics(directory / "coordinator-0", token)
+    assert status_code in (HTTPStatus.OK, HTTPStatus.UNAUTHORIZED)
+    return status_code == HTTPStatus.OK
+
+
+@pytest.mark.parametrize("revoke", [remove_member, replace_key])
+@pytest.mark.parametrize("name", ["operator-reader", "coordinator-1"])
+async def test_revocation_ends_the_shared_token_and_the_others_get_personal_ones(directory, revoke, name):
+    assert await is_accepted(directory, shared_token := read_token(directory, "reader"))
+    revoke(load_authority(directory), name)
+    assert not await is_accepted(directory, shared_token)
+    assert await is_accepted(directory, read_token(directory, "ada"))
+    is_removed = (revoke, name) == (remove_member, "operator-reader")
+    assert await is_accepted(directory, read_token(directory, "reader")) != is_removed
+
+
+@pytest.mark.parametrize("revoke", [remove_member, replace_key])
+async def test_personal_token_ends_only_with_its_own_key(directory, revoke):
+    remove_member(load_authority(directory), "operator-reader")
+    tokens = [read_token(directory, name) for name in ("admin", "ada")]
+    rotate(directory)
+    assert [await is_accepted(directory, token) for token in tokens] == [True, True]
+    revoke(load_authority(directory), "operator-ada")
+    assert [await is_accepted(directory, token) for token in tokens] == [True, False]
+    assert await is_accepted(directory, read_token(directory, "ada")) == (revoke is replace_key)
+    assert read_token(directory, "admin") == tokens[0]
+
+
+async def test_removal_of_a_hospital_and_a_token_that_is_changed_by_hand_stay_valid(directory):
+    remove_member(load_authority(directory), "hospital-11")
+    assert await is_accepted(directory, read_token(directory, "admin"))
+    remove_member(load_authority(directory), "operator-reader")
+    for name in ("authority", "operator-admin", "coordinator-0"):
+        (directory / name / "dashboard.token").write_text("a token that was chosen\n")
+    assert read_token(directory, "admin") == "a token that was chosen"
+    assert await is_accepted(directory, "a token that was chosen")
+    remove_member(load_authority(directory), "operator-ada")
+    assert not await is_accepted(directory, "a token that was chosen")
+
+
+@pytest.mark.parametrize("is_personal", [False, True])
+async def test_replacement_of_the_authority_ends_the_token_that_a_thief_has_read(directory, is_personal):
+    if is_personal:
+        remove_member(load_authority(directory), "operator-reader")
+    stolen_token = load_authority(directory).dashboard_token
+    await asyncio.to_thread(run_command, "authority", "replace", directory)
+    add_operator(load_authority(directory), OperatorSpec(name="new"))
+    assert not await is_accepted(directory, stolen_token)
+    assert await is_accepted(directory, read_token(directory, "new"))
+    assert read_token(directory, "new") != read_token(directory, "admin")
+
+
+async def test_personal_token_of_another_federation_or_with_damage_is_refused(directory):
+    provision_federation(Federation(hospital_count=12, read_only_operators=("reader",)), other := directory / "other")
+    for path in (other, directory):
+        remove_member(load_authority(path), "operator-reader")
+    other_token, token = read_token(other, "admin"), read_token(directory, "admin")
+    for refused in (other_token, token[:-9], token[:-20] + "A" * 20, "operator.", "operator.\N{EURO SIGN}"):
+        assert not await is_accepted(directory, refused)

@@ -8,7 +8,6 @@ from padsum.operations import membership, resizing
 from padsum.operations.authority import load_authority
 from padsum.operations.provision import provision_federation
 from tests.operations.test_succession import fresh_sessions, run_command
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 __all__ = ["fresh_sessions"]
 
@@ -23,17 +22,12 @@ def directory(tmp_path):
     return tmp_path
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the list has every endpoint of the roster")
 def test_member_list_omits_it(directory):
     output = run_command("member", "list", directory)
     assert "coordinator-2 at" in output
-    with mark_known_issue():
-        assert "coordinator-3 at" not in output
+    assert "coordinator-3 at" not in output
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="any name that was ever certified counts as a member")
 def test_replacement_of_its_key_is_refused(directory):
-    with pytest.raises((ConfigError, IndexError)) as error:
+    with pytest.raises(ConfigError, match="'coordinator-3' is not in roster"):
         membership.replace_key(load_authority(directory), "coordinator-3")
-    with mark_known_issue():
-        assert isinstance(error.value, ConfigError)

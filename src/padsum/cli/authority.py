@@ -84,9 +84,10 @@ def replace_authority(
 ) -> None:
     """After a loss or theft: create a new authority without the former keys. Each site must then adopt it."""
     from padsum.config import nodes
-    from padsum.operations import authority_keys, lost_authority, succession
+    from padsum.operations import authority_keys, lost_authority, membership, succession
     from padsum.operations.adoption import compute_record_fingerprint
-    from padsum.operations.rosters import fetch_rosters
+    from padsum.operations.authority import load_authority
+    from padsum.operations.rosters import check_clock, fetch_rosters
     from padsum.operations.transaction import complete_transaction
 
     complete_transaction(directory)
@@ -98,6 +99,7 @@ def replace_authority(
     previous = lost_authority.choose_roster(local, held_rosters, keeps_changes)
     is_own_roster = previous is local and local is not operator.signed_roster
     federation = lost_authority.restore_federation(operator, previous.roster, federation_path)
+    check_clock(directory, federation)
     if has_passphrase is None:
         has_passphrase = authority_keys.has_passphrase(authority_directory)
     handover = succession.replace_authority(
@@ -115,6 +117,8 @@ def replace_authority(
     print(f"The authority's fingerprint is {fingerprint}.")
     if not has_passphrase:
         print("Its keys have no passphrase; `padsum authority passphrase` sets one.")
+    if notice := membership.describe_token_change(load_authority(directory), previous.roster, operator.name):
+        print(notice)
     if not is_own_roster:
         print(f"A thief may have signed version {previous.roster.version}. First check `padsum certificate list`.")
     print(
@@ -126,7 +130,7 @@ def replace_authority(
     if key_paths := list(directory.glob(f"*-*/{nodes.TLS_DIRECTORY_NAME}/private-key.pem")):
         print(
             f"{len(key_paths)} bundles in {directory} hold a private key. If they were stolen too, first run "
-            "`padsum member replace-key --offline` for each, and change the dashboard token."
+            "`padsum member replace-key --offline` for each."
         )
 
 

@@ -42,6 +42,7 @@ def renew_certificates(
     from padsum.operations.installed_certificates import present_certificates
 
     authority = load_authority(directory)
+    rosters.check_clock(directory, authority.federation)
     renewed_names = renewal.renew_certificates(authority, node_names or ())
     configs = renewal.install_local_renewals(authority, renewed_names)
     if is_loopback(require_address(authority.federation.coordinators[0].address)):

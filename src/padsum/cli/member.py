@@ -148,6 +148,7 @@ def remove_member(
         print(warning)
         if not is_confirmed:
             typer.confirm("Remove it anyway?", abort=True)
+    previous = authority.read_roster().roster
     try:
         removed_name = str(membership.remove_member(authority, member, is_by_name=is_by_name))
     except membership.UnknownMemberError:
@@ -160,7 +161,11 @@ def remove_member(
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
-    if notice := membership.describe_new_hubs(authority):
+    notices = (
+        membership.describe_new_hubs(authority),
+        membership.describe_token_change(authority, previous, removed_name),
+    )
+    for notice in filter(None, notices):
         print(notice)
     if not offline:
         publish_roster(directory, print)
@@ -175,13 +180,18 @@ def replace_key(
 ) -> None:
     """Revoke a member's keys, write its bundle with new ones, and send the roster to the cluster."""
     from padsum.operations import membership
-    from padsum.operations.rosters import open_latest_authority
+    from padsum.operations.rosters import check_clock, open_latest_authority
     from padsum.operations.unfinished import finish_addition
 
     authority = open_latest_authority(directory, print, is_offline=offline)
+    if not offline:
+        check_clock(directory, authority.federation)
+    previous = authority.read_roster().roster
     config = membership.replace_key(authority, member, request_path)
     print(f"Replaced the key of {config.name} in roster version {config.roster.version}.")
     print(f"Its bundle is {directory / config.name}. A daemon must restart with it.")
+    if notice := membership.describe_token_change(authority, previous, config.name):
+        print(notice)
     print_fingerprints(config, request_path)
     if not offline:
         publish_members(directory)
@@ -212,7 +222,8 @@ def list_members(directory: FederationArgument) -> None:
     for member in roster.hospitals:
         print(f"{member.member_id:>5}  {member.name}")
     for endpoint in roster.endpoints:
-        print(f"{endpoint.name} at {endpoint.address}")
+        if not roster.is_retired(endpoint.name):
+            print(f"{endpoint.name} at {endpoint.address}")
 
 
 def print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:

@@ -54,7 +54,7 @@ def resize_coordinators(
     from padsum.config.federation import CoordinatorSpec
     from padsum.operations import resizing
     from padsum.operations.authority import load_authority
-    from padsum.operations.rosters import require_latest_copy
+    from padsum.operations.rosters import check_clock, require_latest_copy
 
     if count not in (resizing.MIN_COUNT, resizing.MAX_COUNT):
         raise ConfigError(f"COUNT={count}: expected 3 or 5")
@@ -68,7 +68,8 @@ def resize_coordinators(
         )
         for index in range(2)
     ]
-    require_latest_copy(authority := load_authority(directory), has_offline_option=False)
+    check_clock(directory, (authority := load_authority(directory)).federation)
+    require_latest_copy(authority, has_offline_option=False)
     if count == resizing.MIN_COUNT:
         resizing.request_three_coordinators(authority)
         publish_members(directory)

@@ -72,6 +72,13 @@ def build_trust_files(config: NodeConfig, signed_roster: SignedRoster) -> dict[P
     return {path: content for path, content in files.items() if read_if_exists(path) != content}
 
 
+def has_future_certificate(config: NodeConfig) -> bool:
+    """Return whether the applied roster has a certificate for this node that is not valid yet."""
+    renewals = {} if (signed_roster := get_applied_roster()) is None else signed_roster.roster.read_renewals()
+    certificates = map(x509.load_der_x509_certificate, renewals.get(config.name, ()))
+    return any(certificate.not_valid_before_utc > datetime.now(UTC) for certificate in certificates)
+
+
 def _is_replacement(renewed: x509.Certificate, installed: x509.Certificate, is_outdated: bool) -> bool:
     if renewed.not_valid_before_utc > (now := datetime.now(UTC)):
         raise ConfigError(
@@ -117,9 +124,12 @@ def install_trust(config: NodeConfig, signed_roster: SignedRoster) -> bool:
 
 
 def prepare_etcd_credentials(config: CoordinatorConfig) -> Credentials:
-    """Return files that trust only the current authority. With a read-only bundle, they are in the data directory."""
-    credentials = config.etcd_credentials
-    if (signed_roster := get_applied_roster()) is None or not _is_applicable(config, signed_roster):
+    """Return files that trust only the current authority. With a read-only bundle, they are in the data directory.
+
+    While `has_future_certificate`, return the installed files.
+    """
+    credentials, signed_roster = config.etcd_credentials, get_applied_roster()
+    if signed_roster is None or not _is_applicable(config, signed_roster) or has_future_certificate(config):
         return credentials
     try:
         install_trust(config, signed_roster)

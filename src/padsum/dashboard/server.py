@@ -1,6 +1,5 @@
-"""Serves the dashboard. The page itself holds no data; every request for data needs the dashboard token."""
+"""Serves the dashboard. The page itself holds no data; every request for data needs a dashboard token."""
 
-import hmac
 import ssl
 from collections.abc import Awaitable, Callable
 from functools import lru_cache, partial
@@ -11,6 +10,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from padsum.config.address import get_listen_address, is_loopback
+from padsum.config.dashboard_tokens import is_valid_token
 from padsum.config.nodes import CoordinatorConfig, OperatorConfig
 from padsum.coordinator.daemon import Coordinator
 from padsum.coordinator.operator import OperatorService
@@ -21,6 +21,7 @@ from padsum.dashboard.metrics import render_metrics
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.transport.http import LIVENESS_PATH, create_json_response, send_liveness, serve_application
+from padsum.transport.sessions import get_applied_roster
 from padsum.transport.tls import create_server_context
 
 MAX_REQUEST_BYTES = 1024
@@ -51,7 +52,7 @@ def format_dashboard_urls(config: OperatorConfig) -> str:
 def create_application(
     config: CoordinatorConfig, snapshots: SnapshotSource, directory: DashboardDirectory, operators: OperatorService
 ) -> web.Application:
-    token = config.load_dashboard_token()
+    shared_token, authority_certificate = config.load_dashboard_token(), config.load_authority_certificate()
     get_history = lru_cache(MAX_VIEWED_JOB_COUNT)(
         lambda key: CachedValue(partial(build_history, operators.archive, key))
     )
@@ -65,10 +66,13 @@ def create_application(
 
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        given = request.headers.get("Authorization", "").encode(errors="replace")
-        if request.path not in public_paths and not hmac.compare_digest(given, f"Bearer {token}".encode()):
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        roster = (get_applied_roster() or config.signed_roster).roster
+        if request.path not in public_paths and not (
+            scheme == "Bearer" and is_valid_token(token, shared_token, authority_certificate, roster)
+        ):
             raise web.HTTPUnauthorized(
-                text="the dashboard token is missing or wrong", headers={"WWW-Authenticate": "Bearer"}
+                text="the dashboard token is missing, wrong or revoked", headers={"WWW-Authenticate": "Bearer"}
             )
         try:
             response = await handler(request)

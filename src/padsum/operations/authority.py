@@ -13,6 +13,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from padsum.config.address import parse_address
 from padsum.config.federation import Federation, HospitalSpec, load_federation
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
@@ -188,6 +189,13 @@ class Authority:
                     f"another copy of {self.directory} has moved {endpoint.name}: use that copy, or first repeat "
                     f"`padsum move-{endpoint.role} {self.directory.parent} {endpoint.node_id} {endpoint.address}`"
                 )
+
+    def require_current_hosts(self, roster: Roster, names: Container[str]) -> None:
+        """A certificate names no port, so only another copy's move to a new host prevents a renewal."""
+        for known in list_server_endpoints(self.federation):
+            endpoint = roster.find_endpoint(known.name) if known.name in names else None
+            if endpoint is not None and parse_address(endpoint.address).host != parse_address(known.address).host:
+                self.require_current_addresses(roster, [known.name])
 
     def get_coordinator_majority(self) -> int:
         """While the number of coordinators changes, it is that of five."""

@@ -14,7 +14,8 @@ from padsum.protocol.operators import READ_ONLY_UNIT
 from padsum.transport.pem import PrivateKey
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
-# A certificate is valid from before it is issued, so that a site with a slow clock accepts it.
+# A certificate is valid from before it is issued, so that a site with a slow clock accepts it. An authority's is
+# valid for AUTHORITY_LIFETIME before, so that a renewal can correct the certificates from a clock that was ahead.
 BACKDATING = timedelta(days=1)
 
 
@@ -121,7 +122,7 @@ def _start_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .public_key(public_key)
-        .not_valid_before(now - BACKDATING)
+        .not_valid_before(now - (AUTHORITY_LIFETIME if is_authority else BACKDATING))
         .not_valid_after(now + lifetime)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)

@@ -15,7 +15,6 @@ from padsum.config.address import parse_address
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, check_bundle_owner, read_latest_roster
 from padsum.config.site import read_site_settings
-from padsum.config.trust import install_trust
 from padsum.coordinator import requests
 from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import (
@@ -28,6 +27,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
+from padsum.operations.operator_bundle import update_operator_bundle
 from padsum.protocol.log import Entry, JobSchedule, JobStatus
 from padsum.protocol.roster import Roster, SignedRoster, check_successor
 from padsum.replication.errors import DiskStalledError
@@ -142,11 +142,12 @@ class OperatorClient:
         self._needs_leader = needs_leader
         self._fallback_id: int | None = None
         self._exit_stack = contextlib.ExitStack()
+        update_operator_bundle(config, signed_roster := read_latest_roster(config))
         self._context = create_client_context(config.credentials)
         self.coordinators: dict[int, CoordinatorClient] = {}
         # The highest roster version that has been requested. One that conflicts with the bundle's is not adopted.
         self._requested_version = 0
-        self._apply_roster(read_latest_roster(config))
+        self._apply_roster(signed_roster)
 
     def _apply_roster(self, signed_roster: SignedRoster) -> None:
         self.signed_roster, roster, previous = signed_roster, signed_roster.roster, self.coordinators
@@ -190,7 +191,7 @@ class OperatorClient:
                     # A later command may find none of the bundle's addresses in use.
                     create_directory(self.config.data_directory)
                     write_durably(self.config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(latest))
-                install_trust(self.config, latest)
+                update_operator_bundle(self.config, latest)
         return self.coordinators != previous
 
     async def __aenter__(self) -> Self:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from padsum.config.dashboard_tokens import MIN_CLUSTER_VERSION, compute_token_digest, revoke_shared_tokens
 from padsum.config.federation import (
     MAX_AGGREGATOR_COUNT,
     MAX_HOSPITAL_COUNT,
@@ -19,6 +20,7 @@ from padsum.config.key_devices import add_sae_names, check_key_devices, confirm_
 from padsum.config.keys import compute_shard_boundaries
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
+    DASHBOARD_TOKEN_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
     FEDERATION_FILE_NAME,
     TLS_DIRECTORY_NAME,
@@ -50,6 +52,8 @@ from padsum.storage import path_exists
 from padsum.transport.tls import Identity, parse_identity
 
 MAX_NAMED_COUNT = 20
+# The roles whose bundles hold the shared dashboard token.
+TOKEN_ROLES = ("operator", "coordinator")
 
 
 class UnknownMemberError(ConfigError):
@@ -182,6 +186,7 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
         if identity.role == "aggregator" and identity.node_id in roster.aggregator_ids:
             endpoints = (item for item in roster.endpoints if item.name != str(identity))
             changed = replace(changed, endpoints=tuple(endpoints))
+        changed = _revoke_known_token(authority, changed, identity)
         if changed != roster:
             if identity.role == "operator":
                 _require_other_operator(authority, identity)
@@ -237,7 +242,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
         if replacement is not None and (unfinished := find_addition(authority, replacement)):
             return unfinished
         is_read_only = authority.read_issued_key(signed_roster, str(identity)).is_read_only
-        roster = revoke_member(authority, previous, identity)
+        roster = _revoke_known_token(authority, revoke_member(authority, previous, identity), identity)
         keys = create_unrevoked_keys(roster, request_path)
         if identity.role == "hospital":
             spec = HospitalSpec(name=previous.hospitals_by_id[identity.node_id].name, request=request_path)
@@ -265,7 +270,7 @@ def find_member(authority: Authority, roster: Roster, reference: str) -> Identit
         for member in roster.hospitals
         if names_hospital(reference, member.member_id, member.name)
     ]
-    others = map(parse_identity, authority.list_issued_names())
+    others = [parse_identity(name) for name in authority.list_issued_names() if not roster.is_retired(name)]
     matches += [other for other in others if other.role != "hospital" and str(other).casefold() == reference.casefold()]
     matches = [
         identity for identity in matches if identity.role == "operator" and str(identity) == reference
@@ -323,6 +328,25 @@ def revoke_member(authority: Authority, roster: Roster, identity: Identity) -> R
         coordinators=drop_member("coordinator", roster.coordinators),
         revoked_keys=tuple(sorted({*roster.revoked_keys, *digests})),
         revoked_etcd_serials=tuple(sorted({*roster.revoked_etcd_serials, *serials})),
+    )
+
+
+def _revoke_known_token(authority: Authority, roster: Roster, identity: Identity) -> Roster:
+    return revoke_shared_tokens(roster, authority.dashboard_token) if identity.role in TOKEN_ROLES else roster
+
+
+def describe_token_change(authority: Authority, previous: Roster, name: str) -> str | None:
+    """Return what it means for the dashboard that the key of the member `name` has been revoked since `previous`."""
+    if not name.startswith(TOKEN_ROLES):
+        return None
+    roster = authority.read_roster().roster
+    if roster.cluster_version < MIN_CLUSTER_VERSION:
+        return f"The shared {DASHBOARD_TOKEN_FILE_NAME} stays valid: change it in all bundles and in authority/."
+    if previous.is_revoked(compute_token_digest(authority.dashboard_token)):
+        return None
+    return (
+        f"The shared dashboard token is revoked. Each operator's next command writes a personal "
+        f"{DASHBOARD_TOKEN_FILE_NAME} into its bundle; give one to Prometheus."
     )
 
 

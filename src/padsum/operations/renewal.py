@@ -7,7 +7,6 @@ from pathlib import Path
 from cryptography import x509
 from msgspec.structs import replace
 
-from padsum.config.address import parse_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     TLS_DIRECTORY_NAMES,
@@ -19,12 +18,11 @@ from padsum.config.nodes import (
 )
 from padsum.config.trust import encode_chain, encode_trusted, install_trust, list_credentials
 from padsum.errors import ConfigError
-from padsum.operations.addresses import list_server_endpoints
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_der, list_certified_hosts
 from padsum.operations.transaction import open_transaction
 from padsum.protocol.operators import get_common_name, is_issued_by
-from padsum.protocol.roster import Roster, encode_renewals, find_conflict
+from padsum.protocol.roster import encode_renewals, find_conflict
 from padsum.storage import path_exists
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
 from padsum.transport.tls import Credentials
@@ -55,7 +53,7 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
             if node_name not in member_names:
                 raise ConfigError(f"node={node_name!r} is not a member of {authority.federation.name}")
             authority.require_current_key(signed_roster, node_name)
-            _require_current_host(authority, signed_roster.roster, node_name)
+            authority.require_current_hosts(signed_roster.roster, [node_name])
             tls_names = [name for name in TLS_DIRECTORY_NAMES if authority.read_issued(name, node_name)]
             content = b"".join(authority.reissue_certificate(transaction, name, node_name) for name in tls_names)
             transaction.write_file(get_renewed_path(authority, node_name), content, is_public=True)
@@ -71,14 +69,6 @@ def sign_renewals(authority: Authority, node_names: Sequence[str]) -> None:
             records = (authority.read_issued(name, node_name) for name in TLS_DIRECTORY_NAMES)
             renewals[node_name] = tuple(encode_der(issued[0]) for issued in records if issued)
         authority.sign_next_roster(transaction, replace(roster, renewals=encode_renewals(renewals)))
-
-
-def _require_current_host(authority: Authority, roster: Roster, node_name: str) -> None:
-    """A certificate names no port, so only another copy's move to a new host prevents a renewal."""
-    for known in list_server_endpoints(authority.federation):
-        endpoint = roster.find_endpoint(known.name) if known.name == node_name else None
-        if endpoint is not None and parse_address(endpoint.address).host != parse_address(known.address).host:
-            authority.require_current_addresses(roster, [node_name])
 
 
 def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> list[NodeConfig]:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterable
+from datetime import timedelta
 from pathlib import Path
 
 import aiohttp
@@ -10,17 +12,23 @@ import msgspec
 
 from padsum.config.address import Address, parse_address
 from padsum.config.endpoints import get_key_shards
+from padsum.config.federation import Federation
 from padsum.config.keys import KeyShard
 from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, load_operator_config
 from padsum.coordinator.requests import GetLatestRoster, OfferRoster
 from padsum.errors import ConfigError, PadsumError
+from padsum.formatting import format_wall_time
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
+from padsum.operations.certificates import BACKDATING
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
+from padsum.operations.operator_bundle import update_operator_bundle
 from padsum.operations.reconciliation import reconcile_rosters
+from padsum.operations.recovery import read_median_time
 from padsum.operations.renewal import check_credentials
 from padsum.operations.transaction import complete_transaction
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import OPERATOR_NAME_PREFIX
 from padsum.protocol.roster import SignedRoster, find_conflict, verify_roster
 from padsum.transport.http_client import create_connector
 from padsum.transport.rpc import AccessDeniedError
@@ -42,8 +50,28 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
     """
     authority = load_authority(directory)
     if not is_offline:
+        check_clock(directory, authority.federation)
         require_latest_copy(authority, needs_majority=needs_majority)
     return authority
+
+
+def check_clock(directory: Path, federation: Federation) -> None:
+    """Raise PadsumError if the coordinators that answer would refuse a certificate that this machine's clock dates."""
+
+    async def read_offset() -> timedelta:
+        async with OperatorClient(load_operator_config(directory)) as client:
+            return timedelta(seconds=await read_median_time(client) - time.time())
+
+    try:
+        offset = asyncio.run(read_offset())
+    except (CoordinatorsUnavailableError, AccessDeniedError, ConfigError):
+        return
+    if not -BACKDATING < offset < timedelta(days=federation.certificate_lifetime_days):
+        raise PadsumError(
+            f"this machine's clock shows {format_wall_time(time.time())}, and the coordinators' clocks "
+            f"{format_wall_time(time.time() + offset.total_seconds())}, at which a new certificate would be invalid. "
+            "Nothing was changed: correct the clock, and repeat the command"
+        )
 
 
 def require_latest_copy(authority: Authority, *, needs_majority: bool = True, has_offline_option: bool = True) -> None:
@@ -85,6 +113,7 @@ def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
         problem = _reconcile_authority(authority := load_authority(directory), directory, report)
         authority.restore_key_record()
         config = load_operator_config(directory)
+        _update_local_operators(authority)
     signed_roster = config.signed_roster if authority is None else authority.read_roster()
     version = signed_roster.roster.version
     try:
@@ -106,6 +135,13 @@ def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
         )
     if problem:
         raise PadsumError(problem)
+
+
+def _update_local_operators(authority: Authority) -> None:
+    """A new operator's bundle is then complete when it is sent."""
+    for path in authority.directory.parent.glob(f"{OPERATOR_NAME_PREFIX}*/{ROSTER_FILE_NAME}"):
+        with contextlib.suppress(ConfigError):
+            update_operator_bundle(load_operator_config(path.parent), authority.read_roster())
 
 
 def fetch_rosters(directory: Path) -> list[SignedRoster]:

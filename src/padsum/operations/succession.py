@@ -1,6 +1,7 @@
 """Gives a federation a new authority, which certifies the members' existing keys. Each change is one transaction."""
 
 import dataclasses
+import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -8,6 +9,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
+from padsum.config.address import parse_address, parse_ip_address
+from padsum.config.dashboard_tokens import PERSONAL_PREFIX, revoke_shared_tokens
 from padsum.config.federation import Federation
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
@@ -27,6 +30,7 @@ from padsum.operations.authority import Authority, create_issuers
 from padsum.operations.authority_keys import KeyStore, generate_authority_keys
 from padsum.operations.bundles import list_hosts
 from padsum.operations.certificates import CertificateAuthority, encode_der, generate_private_key, list_certified_hosts
+from padsum.operations.renewal import list_member_names
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.authorities import AuthorityRecord, endorse_authority, get_version_range
 from padsum.protocol.operators import (
@@ -55,6 +59,7 @@ def rotate_authority(authority: Authority) -> Handover:
     """Replace the keys by new ones, which the old ones endorse. The passphrase stays."""
     with authority.open_transaction() as transaction:
         former, previous = authority.reload_federation(), authority.read_roster()
+        former.require_current_hosts(previous.roster, list_member_names(former))
         keys, issuer = generate_authority_keys(former.key_store.keys.passphrase), former.get_issuer(TLS_DIRECTORY_NAME)
         tls_key = keys.tls_keys[TLS_DIRECTORY_NAME]
         certificates = create_issuers(former.federation, keys)
@@ -108,7 +113,10 @@ def replace_authority(
         first = AuthorityRecord(operator.federation_key, encode_der(first_certificate), b"")
         succession = (*(previous.roster.authorities or [first]), _build_record(keys.signer.public_key, certificates))
         issuers = {name: [certificate, *issuers[name]] for name, certificate in certificates.items()}
-        token = operator.load_dashboard_token()
+        known_tokens = [token := operator.load_dashboard_token()]
+        if token.startswith(PERSONAL_PREFIX):
+            # New bundles get the authority's token, and operators replace it if it is revoked.
+            known_tokens.append(token := secrets.token_urlsafe(24))
         successor = Authority(directory, federation, KeyStore(directory, keys), issuers, succession, token)
         transaction.write_file(directory / DASHBOARD_TOKEN_FILE_NAME, token.encode())
         successor.write_federation(transaction, federation)
@@ -120,8 +128,9 @@ def replace_authority(
             for certificate in (*_read_certificates(paths), *renewals)
             if IDENTITY_PATTERN.fullmatch(get_common_name(certificate))
             and is_certified(certificate, first_certificate, previous.roster)
+            and not _lacks_current_host(certificate, previous)
         ]
-        handover = _hand_over(transaction, successor, previous, known, previous, min_next_hospital_id)
+        handover = _hand_over(transaction, successor, previous, known, previous, min_next_hospital_id, known_tokens)
         if handover.missing_names and not allows_missing:
             raise ConfigError(
                 f"the certificates of {', '.join(handover.missing_names)} are unknown: put each site's "
@@ -150,6 +159,14 @@ def _read_certificates(paths: Iterable[Path]) -> list[x509.Certificate]:
     ]
 
 
+def _lacks_current_host(certificate: x509.Certificate, signed_roster: SignedRoster) -> bool:
+    """Return whether it is a server's certificate from before a move."""
+    if (endpoint := signed_roster.roster.find_endpoint(get_common_name(certificate))) is None:
+        return False
+    host = parse_address(endpoint.address).host
+    return str(parse_ip_address(host) or host) not in list_certified_hosts(certificate)
+
+
 def _hand_over(
     transaction: Transaction,
     successor: Authority,
@@ -157,6 +174,7 @@ def _hand_over(
     certificates: Iterable[x509.Certificate],
     recorded: SignedRoster,
     min_next_hospital_id: int = 0,
+    revoked_tokens: Iterable[str] = (),
 ) -> Handover:
     """Certify the valid keys among `certificates`, and sign the first roster. `recorded` has the key record."""
     roster, current = previous.roster, dict[str, x509.Certificate]()
@@ -172,14 +190,15 @@ def _hand_over(
                 raise ConfigError(f"two different keys are certified for {key.name}; ask that site for its own")
             current[key.name], inherited_keys[key] = certificate, None
     renewals = {name: _certify_member(transaction, successor, name, item) for name, item in current.items()}
-    missing_names = [name for name in _list_member_names(successor.federation, recorded) if name not in current]
+    member_names = _list_member_names(successor.federation, recorded, filter(roster.excludes_key, inherited_keys))
+    missing_names = [name for name in member_names if name not in current]
     for name in missing_names:
         if name not in recorded.keys_by_name:
             # The record of a key that nobody holds lets `member replace-key` and `member remove` find the member.
             _certify_member(transaction, successor, name, None)
     successor.write_keys(transaction)
     roster = replace(
-        roster,
+        revoke_shared_tokens(roster, *revoked_tokens),
         version=get_version_range(successor.succession).start + 1,
         next_hospital_id=max(roster.next_hospital_id, min_next_hospital_id),
         authorities=successor.succession,
@@ -202,13 +221,18 @@ def _is_unlisted(key: IssuedKey, signed_roster: SignedRoster) -> bool:
     return identity.role in listed_ids and identity.node_id not in listed_ids[identity.role]
 
 
-def _list_member_names(federation: Federation, signed_roster: SignedRoster) -> list[str]:
-    """Return those that the roster or the federation file names. Operators of the latter need no new certificate."""
+def _list_member_names(
+    federation: Federation, signed_roster: SignedRoster, revoked_keys: Iterable[IssuedKey]
+) -> list[str]:
+    """Return those that the roster or the federation file names. Releases up to 0.3.0 recorded no removal by name."""
     roster, removed_names = signed_roster.roster, dict(signed_roster.removals)
     names = [f"hospital-{key}" for key in sorted(roster.hospital_ids)] + [item.name for item in roster.coordinators]
     names += [f"aggregator-{key}" for key in sorted(roster.aggregator_ids)]
     key_servers = roster.list_endpoints("key-server") or list_server_endpoints(federation)
     names += [item.name for item in key_servers if item.role == "key-server" and item.name not in removed_names]
+    operator_names = (OPERATOR_NAME_PREFIX + name for name in (*federation.operators, *federation.read_only_operators))
+    former_names = {*removed_names, *(key.name for key in revoked_keys)}
+    names += [name for name in operator_names if name not in former_names]
     return list(dict.fromkeys((*names, *signed_roster.keys_by_name)))
 
 
@@ -229,7 +253,8 @@ def _certify_member(
     ]
     if name.startswith("coordinator-"):
         recorded = successor.read_issued(TLS_DIRECTORY_NAME, name)
-        if recorded and recorded[0].public_key() == public_key and successor.read_issued(ETCD_TLS_DIRECTORY_NAME, name):
+        is_recorded = recorded and (recorded[0].public_key(), list_certified_hosts(recorded[0])) == (public_key, hosts)
+        if is_recorded and successor.read_issued(ETCD_TLS_DIRECTORY_NAME, name):
             issued.append(successor.reissue_certificate(transaction, ETCD_TLS_DIRECTORY_NAME, name))
         else:
             hosts = list_hosts(successor.federation, parse_identity(name))[ETCD_TLS_DIRECTORY_NAME]

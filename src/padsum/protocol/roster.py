@@ -56,7 +56,7 @@ class SaeName(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Roster(Extensible, frozen=True, dict=True):
     """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
 
-    `revoked_keys` holds digests of TLS keys and of operators' names, and only grows.
+    `revoked_keys` holds digests of TLS keys, of operators' names and of shared dashboard tokens, and only grows.
     """
 
     federation_name: str
@@ -97,6 +97,9 @@ class Roster(Extensible, frozen=True, dict=True):
 
     def find_endpoint(self, name: str) -> Endpoint | None:
         return next((endpoint for endpoint in self.endpoints if endpoint.name == name), None)
+
+    def is_retired(self, name: str) -> bool:
+        return (endpoint := self.find_endpoint(name)) is not None and endpoint not in self.list_endpoints(endpoint.role)
 
     def get_move_count(self, name: str) -> int:
         return 0 if (endpoint := self.find_endpoint(name)) is None else endpoint.move_count

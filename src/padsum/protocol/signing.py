@@ -13,7 +13,7 @@ from nacl.signing import SigningKey, VerifyKey
 from padsum.protocol.errors import ProtocolError
 
 # The purpose prefixes the signed bytes, so that a signature is valid for one kind of statement only.
-Purpose = Literal["roster", "entry", "job", "operator", "authority", "record", "restrictions"]
+Purpose = Literal["roster", "entry", "job", "operator", "authority", "record", "restrictions", "dashboard"]
 
 # Applied to typed values, never to received bytes. The order of a mapping is part of its value.
 encode_canonically = msgspec.msgpack.Encoder().encode

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.config.trust import prepare_etcd_credentials
+from padsum.config.trust import has_future_certificate, prepare_etcd_credentials
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
@@ -116,7 +116,9 @@ class EtcdProcess:
         """Start an empty member: of a new cluster, or else as a learner of a running one. `name` is unique."""
         await self.stop()
         async with self._lock:
-            self._revoked_serials, self._authority_count = get_revoked_etcd_serials(), get_authority_count()
+            self._revoked_serials = get_revoked_etcd_serials()
+            if not has_future_certificate(self._config):
+                self._authority_count = get_authority_count()
             self._credentials = await asyncio.to_thread(prepare_etcd_credentials, self._config)
             write_durably(self._config.etcd_crl_path, build_revocation_list(self._revoked_serials))
             # etcd's certificate has the coordinator's name, and can be newer than the coordinator's own.
@@ -194,7 +196,11 @@ class EtcdProcess:
                     # etcd checks its revocation list only for new incoming connections.
                     logger.warning("replacing the etcd member, which may be connected to a revoked coordinator")
                     self.kill()
-                elif exit_code is None and self._authority_count != get_authority_count():
+                elif (
+                    exit_code is None
+                    and self._authority_count != get_authority_count()
+                    and not has_future_certificate(self._config)
+                ):
                     logger.warning("replacing the etcd member, which trusts a former authority")
                     self.kill()
             started_at = get_monotonic_time()

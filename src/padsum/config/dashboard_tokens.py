@@ -1,0 +1,68 @@
+"""The tokens that open the dashboard.
+
+All bundles begin with one shared token. The roster that revokes an operator's or coordinator's key also revokes that
+token. Each operator then uses a personal one: its own signature, which is valid until its own key is revoked.
+"""
+
+import base64
+import contextlib
+import hmac
+
+import msgspec
+from cryptography import x509
+
+from padsum.config.nodes import DASHBOARD_TOKEN_FILE_NAME, OperatorConfig
+from padsum.errors import ConfigError
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import OperatorSignature, OperatorSigner, verify_operator_signature
+from padsum.protocol.roster import Roster
+from padsum.protocol.signing import compute_digest
+from padsum.storage import write_durably
+from padsum.transport.pem import read_certificate, read_private_key
+
+PERSONAL_PREFIX = "operator."
+# Coordinators of an earlier cluster version accept no personal token.
+MIN_CLUSTER_VERSION = 2
+
+
+def compute_token_digest(token: str) -> bytes:
+    """Return the entry of `Roster.revoked_keys` that revokes the shared `token`."""
+    return compute_digest(b"padsum revoked dashboard token\0" + token.strip().encode())
+
+
+def revoke_shared_tokens(roster: Roster, *tokens: str) -> Roster:
+    if roster.cluster_version < MIN_CLUSTER_VERSION:
+        return roster
+    digests = {*roster.revoked_keys, *map(compute_token_digest, tokens)}
+    return msgspec.structs.replace(roster, revoked_keys=tuple(sorted(digests)))
+
+
+def is_valid_token(token: str, shared_token: str, authority_certificate: x509.Certificate, roster: Roster) -> bool:
+    if hmac.compare_digest(token.encode(errors="replace"), shared_token.encode()):
+        return not roster.is_revoked(compute_token_digest(shared_token))
+    return _is_valid_personal_token(token, authority_certificate, roster)
+
+
+def update_operator_token(config: OperatorConfig, roster: Roster) -> None:
+    """Write a personal token into the bundle if `roster` has revoked its token, but not its key."""
+    with contextlib.suppress(ConfigError):
+        token = config.load_dashboard_token()
+        if token.startswith(PERSONAL_PREFIX):
+            is_revoked = not _is_valid_personal_token(token, config.load_authority_certificate(), roster)
+        else:
+            is_revoked = roster.is_revoked(compute_token_digest(token))
+        if is_revoked and roster.cluster_version >= MIN_CLUSTER_VERSION and not config.is_revoked(roster):
+            paths = config.credentials
+            signer = OperatorSigner(read_certificate(paths.certificate_path), read_private_key(paths.private_key_path))
+            content = base64.urlsafe_b64encode(msgspec.msgpack.encode(signer.sign("dashboard", None))).rstrip(b"=")
+            write_durably(config.bundle_directory / DASHBOARD_TOKEN_FILE_NAME, PERSONAL_PREFIX.encode() + content)
+
+
+def _is_valid_personal_token(token: str, authority_certificate: x509.Certificate, roster: Roster) -> bool:
+    try:
+        content = base64.urlsafe_b64decode(token.removeprefix(PERSONAL_PREFIX) + "==")
+        signature = msgspec.msgpack.decode(content, type=OperatorSignature)
+        verify_operator_signature(signature, "dashboard", None, authority_certificate, roster, allows_read_only=True)
+    except (ValueError, msgspec.DecodeError, ProtocolError):
+        return False
+    return True
