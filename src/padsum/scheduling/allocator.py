@@ -6,14 +6,14 @@ The jobs are totally ordered, and each plans on the stock that the reservations 
 import math
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from statistics import median_low
 
 import numpy as np
 
 from padsum.scheduling.availability import SAMPLE_COUNT
-from padsum.scheduling.network import STOCK_HORIZON_S
+from padsum.scheduling.key_meter import WINDOW_S, KeyMeter
 from padsum.scheduling.reservations import KeyPools, Reservation
 from padsum.scheduling.scheduler import Allocation, Scheduler
 from padsum.scheduling.shares import compute_served_fractions
@@ -40,8 +40,7 @@ class _Job:
     priority: Priority
     # The key bytes of its rounds per unit of weight, as in start-time fair queueing.
     virtual_time: float
-    # The key bytes of its rounds, decayed over STOCK_HORIZON_S.
-    recent_bytes: float = 0.0
+    meter: KeyMeter = field(default_factory=KeyMeter)
     opened_at: float = -math.inf
     # Until then it counts as above its share, whatever the reported rates allow.
     demoted_until: float = -math.inf
@@ -75,6 +74,8 @@ class KeyAllocator:
         # For paced and for unpaced jobs: those that opened the latest rounds.
         self._recent_jobs = {is_paced: deque[_Job](maxlen=SAMPLE_COUNT) for is_paced in (False, True)}
         self._opened_at = self._shares_due_at = -math.inf
+        # By job ID. It is empty until `get_key_share` needs it.
+        self._key_rates: dict[str, float] = {}
 
     def set_job(self, job_id: str, scheduler: Scheduler, weight: float) -> None:
         """Add a running job, or adopt a change of its weight or of its scheduler's interval."""
@@ -91,7 +92,7 @@ class KeyAllocator:
     def remove_job(self, job_id: str) -> None:
         if (job := self._jobs.pop(job_id, None)) is not None:
             job.scheduler.release_demand()
-            self._shares_due_at = -math.inf
+            self._shares_due_at, self._key_rates = -math.inf, {}
 
     def sort_jobs(self, job_ids: Iterable[str], now: float) -> list[str]:
         self._update_priorities(now)
@@ -116,22 +117,21 @@ class KeyAllocator:
 
     def record_open(self, job_id: str, now: float) -> None:
         """Call this after the scheduler's `reserve_round`."""
-        decay = math.exp((self._opened_at - now) / STOCK_HORIZON_S)
-        for job in self._jobs.values():
-            job.recent_bytes *= decay
-        job = self._jobs[job_id]
-        job.recent_bytes += job.virtual_cost * job.weight
+        job, self._key_rates = self._jobs[job_id], {}
+        job.meter.record_round(round(job.virtual_cost * job.weight), now)
         job.virtual_time += job.virtual_cost
         job.opened_at = self._opened_at = now
         self._recent_jobs[job.is_paced].append(job)
         self._limit_credit(job.is_paced)
 
     def get_key_share(self, job_id: str) -> float:
-        """Return the job's part of the key that the running jobs' recent rounds have taken."""
-        job = self._jobs.get(job_id)
-        if job is None or not job.recent_bytes:
-            return 0.0
-        return job.recent_bytes / sum(other.recent_bytes for other in self._jobs.values())
+        """Return the job's part of the rate at which the running jobs take key, as of the latest round."""
+        self._key_rates = self._key_rates or {
+            key: job.meter.measure_rate(job.scheduler.settings.interval_s or WINDOW_S, self._opened_at)
+            for key, job in self._jobs.items()
+        }
+        rate = self._key_rates.get(job_id, 0.0)
+        return rate and rate / sum(self._key_rates.values())
 
     def is_above_share(self, job_id: str) -> bool:
         """Return whether the paced jobs ask for more key than there is, and this one for more than its share."""
