@@ -32,3 +32,25 @@ async def test_recorder_cannot_record_while_an_fsync_hangs(tmp_path, monkeypatch
     is_released.set()
     assert await task
     assert recorder.can_record
+
+
+async def test_recorder_notices_that_a_slow_disk_has_recovered_without_another_message(tmp_path, monkeypatch):
+    def sync_slowly(*_):
+        times.append(times[-1] + 7)
+
+    times = [0.0]
+    monkeypatch.setattr(sent_recorder, "PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(sent_recorder, "get_monotonic_time", lambda: times[-1])
+    recorder = SentRecorder(tmp_path, 0)
+    task = asyncio.create_task(recorder.run())
+    with monkeypatch.context() as patch:
+        patch.setattr(sent_recorder, "sync_records", sync_slowly)
+        patch.setattr(sent_recorder, "sync_timestamp", sync_slowly)
+        assert recorder.record_message(0, Response(1, b""), b"frame")
+        assert await recorder.sync_record()
+        await wait_until_async(lambda: len(times) > 3)
+        assert recorder.is_slow and recorder.can_record
+    content = (tmp_path / SENT_LOG_FILE_NAME).read_bytes()
+    await wait_until_async(lambda: not recorder.is_slow)
+    assert (tmp_path / SENT_LOG_FILE_NAME).read_bytes() == content
+    task.cancel()

@@ -145,6 +145,9 @@ class HospitalJobs:
     def find_holder_problem(self) -> str:
         return "" if self._site is None or self._site.sent.can_record else UNRECORDED_REASON
 
+    def has_slow_disk(self) -> bool:
+        return self._site is not None and self._site.sent.is_slow
+
     def build_budget_report(self) -> BudgetReport:
         return self._learning.budget.build_report()
 

@@ -113,6 +113,16 @@ def check_writable(data_directory: Path) -> None:
         os.fdatasync(file.fileno())
 
 
+def sync_timestamp(data_directory: Path) -> None:
+    """Make the disk do a synchronous write that adds no line, or raise OSError."""
+    descriptor = _open_log(data_directory)
+    try:
+        os.utime(descriptor)
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def _decode_line(line: bytes, path: Path) -> SentRecord | None:
     try:
         elements, field_count = msgspec.json.decode(line, type=list), len(SentRecord.__struct_fields__)

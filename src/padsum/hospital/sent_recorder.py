@@ -21,6 +21,7 @@ from padsum.hospital.sent_log import (
     check_writable,
     read_last_records,
     sync_records,
+    sync_timestamp,
 )
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import MAX_JOB_COUNT, CoordinatorMessage, HospitalMessage, JobAccepted, LogHead, Publish
@@ -32,6 +33,8 @@ from padsum.system_errors import describe_error
 _RECENT_RECORD_COUNT = 2 * MAX_ACTIVE_ROUND_COUNT * MAX_JOB_COUNT
 # A disk whose fsync has taken this long counts as failed, until that returns.
 SYNC_TIMEOUT_S = 10.0
+# A slower fsync can outlast the leader's wait for a response.
+SLOW_SYNC_S = 1.0
 PROBE_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
@@ -59,22 +62,31 @@ class SentRecorder:
         self._appended_count = self._synced_count = 0
         self._sync_lock = asyncio.Lock()
         self._sync_started_at = math.inf
-        # Set from a failed write until a probe succeeds.
-        self._has_failed = asyncio.Event()
+        # From a failed write until a probe succeeds.
+        self._has_failed = False
+        # Whether the last fsync, of a record or a probe, took more than SLOW_SYNC_S.
+        self._was_slow = False
+        self._needs_probe = asyncio.Event()
         for record in records:
             self._track_upload(record)
 
     @property
     def can_record(self) -> bool:
-        return not self._has_failed.is_set() and get_monotonic_time() < self._sync_started_at + SYNC_TIMEOUT_S
+        return not self._has_failed and get_monotonic_time() < self._sync_started_at + SYNC_TIMEOUT_S
+
+    @property
+    def is_slow(self) -> bool:
+        return self._was_slow or get_monotonic_time() > self._sync_started_at + SLOW_SYNC_S
 
     async def run(self) -> None:
-        """Probe the disk after a failure, since no plan includes a site that cannot record. Run until cancelled."""
-        while await self._has_failed.wait():
+        """Probe the disk while it fails or is slow, since the site may then be in no plan. Run until cancelled."""
+        while await self._needs_probe.wait():
             await asyncio.sleep(PROBE_INTERVAL_S)
+            has_failed, started_at = self._has_failed, get_monotonic_time()
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(check_writable, self._data_directory)
-                self._has_failed.clear()
+                await asyncio.to_thread(check_writable if has_failed else sync_timestamp, self._data_directory)
+                self._has_failed &= not has_failed
+                self._record_sync(started_at)
 
     def record_message(
         self, coordinator_id: int, message: HospitalMessage, frame: bytes, job_id: str = "", revision: int = 0
@@ -96,6 +108,7 @@ class SentRecorder:
                 appended_count, self._sync_started_at = self._appended_count, get_monotonic_time()
                 try:
                     await asyncio.to_thread(sync_records, self._data_directory, not self._synced_count)
+                    self._record_sync(self._sync_started_at)
                 except OSError as error:
                     self._report_error(error)
                     return False
@@ -150,9 +163,16 @@ class SentRecorder:
             if len(self._uploads) > _RECENT_RECORD_COUNT:
                 del self._uploads[next(iter(self._uploads))]
 
+    def _record_sync(self, started_at: float) -> None:
+        self._was_slow = get_monotonic_time() - started_at > SLOW_SYNC_S
+        if self._was_slow or self._has_failed:
+            self._needs_probe.set()
+        else:
+            self._needs_probe.clear()
+
     def _report_error(self, error: OSError) -> None:
         problem = f"cannot write the record of sent data, so none is sent: {describe_error(error)}"
         if problem != self.problem:
             logger.error("%s", problem)
-        self.problem = problem
-        self._has_failed.set()
+        self.problem, self._has_failed = problem, True
+        self._needs_probe.set()

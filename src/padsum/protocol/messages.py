@@ -353,6 +353,10 @@ class SiteStatus(BaseMessage, frozen=True):
         """Why the site can send no response now, or an empty string."""
         return str(self.advisory.get("holder_problem", "")) if self.advisory else ""
 
+    @property
+    def has_slow_disk(self) -> bool:
+        return bool(self.advisory and self.advisory.get("has_slow_disk"))
+
 
 class Status(BaseMessage, frozen=True):
     """A subscriber sends it after every round and whenever readiness changes. `problem` says why it cannot contribute.

@@ -47,4 +47,7 @@ class JobHost(Protocol):
     def find_holder_problem(self) -> str:
         """Return why the site can send no response now, or an empty string."""
 
+    def has_slow_disk(self) -> bool:
+        """Return whether the site's fsync may be too slow for a timely response."""
+
     def build_budget_report(self) -> BudgetReport: ...

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from padsum.errors import PadsumError
 from padsum.events import JobDataReceived, MessageRefused, PlanAccepted, UpdateMasked
@@ -671,8 +671,8 @@ class Hospital:
         ):
             signed = SignedRestrictions(content, self._identity.signer.sign("restrictions", content))
             status = structs.replace(status, restrictions=signed)
-        if problem := self._host.find_holder_problem():
-            status = structs.replace(status, advisory={"holder_problem": problem})
+        values = {"holder_problem": self._host.find_holder_problem(), "has_slow_disk": self._host.has_slow_disk()}
+        status = structs.replace(status, advisory={key: item for key, item in values.items() if item} or UNSET)
         if status != self._sent_status:
             self._sent_status = status
             self._effects.append(Send(status))

@@ -72,6 +72,8 @@ class Penalty:
     failed_at: float = -math.inf
     # Until then, plans do without the hospital if they can.
     avoided_until: float = 0.0
+    # Whether a recovery of the hospital's disk has already ended a suspension.
+    was_ended_early: bool = False
 
     def count_failure(self, opened_at: float, now: float) -> bool:
         """Return whether a round's failure is new. One outage fails all rounds that are active, and counts once."""
@@ -145,6 +147,7 @@ class HospitalHealth(_Penalties):
         self.link_penalties: dict[Link, Penalty] = {}
         # The connected hospitals that have reported that they can send no response.
         self.reported_penalties: dict[int, Penalty] = {}
+        self._slow_disk_ids: set[int] = set()
 
     def get_suspended_ids(self, now: float) -> set[int]:
         return super().get_suspended_ids(now) | self.reported_penalties.keys()
@@ -155,6 +158,12 @@ class HospitalHealth(_Penalties):
             self.reported_penalties[hospital_id] = Penalty(problem, ends_at=math.inf)
         else:
             self.reported_penalties.pop(hospital_id, None)
+
+    def record_disk_speed(self, hospital_id: int, is_slow: bool) -> bool:
+        """Return whether the hospital's disk has just recovered."""
+        was_slow = hospital_id in self._slow_disk_ids
+        (self._slow_disk_ids.add if is_slow else self._slow_disk_ids.discard)(hospital_id)
+        return was_slow and not is_slow
 
     def get_blocked_links(self, now: float) -> set[Link]:
         return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
@@ -219,6 +228,13 @@ class JobHealth(_Penalties):
 
     def get_avoided_ids(self, now: float) -> set[int]:
         return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.avoided_until}
+
+    def end_suspension(self, hospital_id: int, now: float) -> None:
+        """The likely cause of the hospital's failures has ended. If it fails again, it serves each full suspension."""
+        penalty = self.hospital_penalties.get(hospital_id)
+        if penalty is not None and not penalty.was_ended_early and now >= penalty.reported_until:
+            penalty.was_ended_early = now < max(penalty.ends_at, penalty.avoided_until)
+            penalty.ends_at, penalty.avoided_until = min(penalty.ends_at, now), min(penalty.avoided_until, now)
 
     def get_penalty(self, hospital_id: int) -> Penalty | None:
         """Return this job's or a shared one, whichever ends last."""
