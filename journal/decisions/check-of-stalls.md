@@ -22,4 +22,4 @@ Hospitals and leaders under a memory limit went on once it was lifted. Limits du
 **A later verdict,** by a model that wrote neither the test nor its change: `test_closed_lists.py` now waits until a round, instead of the job, has the upload's import ID. That is the same event, and its assertions are unchanged.
 
 A last check, by another model, accepted the expected failure of the low rate, `test_unverified_log.py` and the tightened restart test. It left one find without a test: after a hub's fsync has taken 7 s for 60 or 110 s
-(13 hospitals, `key.hub_count = 2`, `rounds.timeout_s = 8`), rounds resume 31 or 65 s later, against 2 or 10 s in 0.5.0, and the status meanwhile names a key shortage.
+(13 hospitals, `key.hub_count = 2`, `rounds.timeout_s = 8`), rounds resume 31 or 65 s later, against 2 or 10 s in 0.5.0, and the status meanwhile names a key shortage. That is [fixed](../bugs/needed-hub-stays-suspended.md).

@@ -56,6 +56,7 @@ class Host:
     import_id, restrictions, approved_revision = "", b"", None
 
     holder_problem = ""
+    is_disk_slow = False
 
     def __init__(self, script, encoder):
         self.abstentions, self.job_costs, self.encoder, self._script = {}, {}, encoder, script
@@ -93,6 +94,9 @@ class Host:
 
     def find_holder_problem(self):
         return self.holder_problem
+
+    def has_slow_disk(self):
+        return self.is_disk_slow
 
     def build_budget_report(self):
         return messages.BudgetReport(1.0)

@@ -122,3 +122,38 @@ def test_holder_that_stalls_a_plan_with_the_fewest_holders_is_left_out_of_the_ne
     script.run_until(lambda: script.count_rounds(RoundAbandoned))
     script.run_rounds(2)
     assert script.count_rounds(RoundAbandoned) == 1
+
+
+class MinimalHubScript(HubScript):
+    """Every round needs every hub."""
+
+    hub_count = POLICY.collusion_threshold + 1
+
+
+def stall_needed_hub(monkeypatch):
+    """Return a script in which the hub's slow disk has just earned it a suspension of 40 s."""
+    monkeypatch.setattr(scripting, "TICK_S", 0.1)
+    script = MinimalHubScript(max_active_rounds=1)
+    script.run_rounds(2)
+    script.hosts[FAILING_ID].is_disk_slow = True
+    fail_responses(script, "hang")
+    script.run_until(lambda: script.count_rounds(RoundAbandoned) == 4, 120)
+    script.run_for(2)
+    assert script.job_coordinator.health.get_penalty(FAILING_ID).ends_at > script.now + 30
+    return script
+
+
+def test_rounds_resume_once_the_slow_disk_of_a_needed_hub_has_recovered(monkeypatch):
+    script = stall_needed_hub(monkeypatch)
+    assert script.job_coordinator.wait.reason.startswith("waiting for hubs")
+    script.hosts[FAILING_ID].is_disk_slow = False
+    heal_responses(script)
+    script.run_rounds(1, timeout_s=5)
+
+
+def test_disk_that_only_seems_to_recover_costs_one_further_round(monkeypatch):
+    script = stall_needed_hub(monkeypatch)
+    for is_slow in (False, True) * 8:
+        script.hosts[FAILING_ID].is_disk_slow = is_slow
+        script.run_for(3)
+    assert script.count_rounds(RoundAbandoned) == 5

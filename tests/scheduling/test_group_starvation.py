@@ -28,7 +28,6 @@ def run_jobs(jobs, rates, trunk, duration_s, **fields):
     return simulation
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the planner awaits key that the paced jobs take")
 def test_unpaced_job_goes_on_without_a_site_whose_draw_limit_paced_jobs_exhaust():
     jobs = [
         create_job("frequent", 6000, interval_s=5),
@@ -40,8 +39,7 @@ def test_unpaced_job_goes_on_without_a_site_whose_draw_limit_paced_jobs_exhaust(
     simulation = run_jobs(jobs, create_rates(15, rate=4000), trunk, 100, lifetime_s=100, initial_age_s=30)
     unpaced_rounds = [item for item in simulation.rounds if item.job_name == "unpaced" and item.participant_ids]
     assert any(4 not in item.participant_ids for item in unpaced_rounds)
-    with mark_known_issue():
-        assert unpaced_rounds[-1].ended_at > simulation.now - 60
+    assert unpaced_rounds[-1].ended_at > simulation.now - 60
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the demand includes the links that the round skips")

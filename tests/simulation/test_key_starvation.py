@@ -26,11 +26,9 @@ def check_job_is_not_starved(simulation, job_id, other_job_id, timeout_s):
     if not has_round:
         simulation.pause_job(other_job_id)
         assert simulation.wait_for_round(job_id, 30)
-    with mark_known_issue():
-        assert has_round
+    assert has_round
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="all jobs' stock must outlive the longest timeout")
 def test_small_job_with_a_long_interval_does_not_starve_a_large_job():
     def run_jobs(simulation):
         simulation.start_job("a", value_count=6, interval_s=3600)
@@ -41,7 +39,6 @@ def test_small_job_with_a_long_interval_does_not_starve_a_large_job():
     SizedJobsSimulation(hospital_count=12, link_bytes_per_s=60, key_lifetime_s=100, timeout_s=5).run(run_jobs)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the job keeps its key demand while it lacks hospitals")
 def test_paced_job_that_too_many_sites_refuse_reserves_no_key(monkeypatch):
     def refuse_at_first_site(jobs, job, get_abstention=HospitalJobs.get_abstention):
         is_refused = job is not None and job.job_id == "a" and asyncio.get_running_loop().machine.node_id == 0

@@ -25,7 +25,7 @@ class Wait(msgspec.Struct, frozen=True):
     """No round opens now. Call `plan_next_round` again after any change, and at `retry_at` at the latest.
 
     `is_key_expiring` means that links are full, yet hold less than a round needs. `is_endless` means that the present
-    rates sustain no round at all.
+    rates, or hubs, sustain no round at all.
     """
 
     reason: str

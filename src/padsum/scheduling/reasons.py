@@ -28,6 +28,14 @@ def explain_missing_hospitals(states: States, min_count: int, retry_at: float) -
     return Wait(reason + _describe_states(states, is_missing), WaitCause.HOSPITALS, retry_at, (), get_ids(is_missing))
 
 
+def explain_missing_hubs(network: Network, min_count: int, retry_at: float) -> Wait:
+    reason = (
+        f"waiting for hubs: a round needs {min_count} to hold its pads, and all but {network.hub_count} are "
+        "disconnected, suspended or not reporting their key"
+    )
+    return Wait(reason, WaitCause.HOSPITALS, retry_at, is_endless=True)
+
+
 def explain_delay(states: States, delay: Delay, now: float, max_retry_at: float) -> Wait:
     reason = (
         f"waiting for more hospitals: {np.count_nonzero(states == HospitalState.READY)} are ready, and the round opens "

@@ -17,6 +17,7 @@ from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import Link, LinkStatus
 from padsum.scheduling.group_stock import GroupTable
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
+from padsum.scheduling.paced_usage import PacedUsage
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
 from padsum.scheduling.slow_links import LatencyTable
 
@@ -199,6 +200,7 @@ class StockTable:
         self.groups = GroupTable(capacity)
         self.buffers = BufferTable()
         self.latencies = LatencyTable()
+        self.paced_usage = PacedUsage()
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._merged_links = _MergedLinks({})
         self._reported_at: dict[int, float] = {}
@@ -311,6 +313,9 @@ class StockTable:
             self._undrawn_round_ids[hospital_id].add(round_id)
         total_rate = float(links.rates.sum())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
+
+    def get_group_debits(self, round_id: int) -> Mapping[str, float]:
+        return self._reservations[round_id].group_bytes
 
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""

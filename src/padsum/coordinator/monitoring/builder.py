@@ -178,7 +178,7 @@ def select_shortage(wait: Wait | None, scheduler: Scheduler) -> Wait | None:
 
     Between paced rounds the links may lack key that arrives in time, and during a round nothing waits for key.
     """
-    if wait is not None and wait.cause is WaitCause.KEY_SHORTAGE:
+    if wait is not None and (wait.cause is WaitCause.KEY_SHORTAGE or wait.is_endless):
         return wait
     if (expected := scheduler.expected_shortage) is not None and expected.is_endless:
         return expected

@@ -17,7 +17,7 @@ from padsum.coordinator.status import (
 from padsum.formatting import MAX_NAMED_COUNT, format_ids, format_names
 from padsum.learning.plugins.failures import format_advice
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES
-from padsum.scheduling.decisions import Link
+from padsum.scheduling.decisions import Link, WaitCause
 
 
 def find_job_problems(job: JobFindings, findings: LeaderFindings, is_blocked: bool) -> list[Problem]:
@@ -67,7 +67,9 @@ def _find_key_problems(job: JobFindings, findings: LeaderFindings) -> Iterator[P
         severity, cause = _get_severity(status, is_blocking and is_failure), f"key_source_{source.cause}"
         yield Problem(severity, cause, summary, detail, source.source_name, source.hospital_ids)
     failed_link_count = sum(source.link_count for source in sources if source.cause not in SERVER_WARNING_CAUSES)
-    if shortage is not None and 2 * failed_link_count <= links.link_count:
+    if shortage is not None and shortage.cause is WaitCause.HOSPITALS:
+        yield Problem(_get_severity(status, is_blocking), "hospitals", shortage.reason)
+    elif shortage is not None and 2 * failed_link_count <= links.link_count:
         cause = "key_expiry" if shortage.is_key_expiring else "key_shortage"
         summary, _, detail = shortage.reason.partition("; ")
         if shortage.is_key_expiring:

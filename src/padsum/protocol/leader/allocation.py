@@ -9,23 +9,34 @@ from padsum.protocol.leader.effects import Commit, Effect, Send
 from padsum.protocol.leader.job import JobCoordinator
 from padsum.protocol.leader.round_ids import RoundIds
 from padsum.protocol.leader.shared import SharedState
+from padsum.protocol.leader.timing import LIFETIME_FRACTION
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import StockLifetime
 from padsum.scheduling.allocator import KeyAllocator
-from padsum.scheduling.decisions import Wait
+from padsum.scheduling.decisions import Wait, WaitCause
 from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR
 from padsum.scheduling.spreading import OpeningSpreader
 
 # A decision may take milliseconds. Messages are read between polls, also while a hundred jobs are due.
 MAX_DECISIONS_PER_POLL = 4
+# The part of the key's lifetime that the longest raised timeout leaves usable.
+MIN_USABLE_FRACTION = 1 - STOCK_LIFETIME_FACTOR * 2 * LIFETIME_FRACTION
 
 
 @dataclass
 class _RunningJob:
     weight: float
     interval_s: float
-    # Of its next plan.
+    # Of its next plan: the timeout that it prefers, and the one that its measured transfers need.
     timeout_s: float = 0.0
+    min_timeout_s: float = 0.0
+    # It opens no round before this time.
+    idle_until: float = -math.inf
+    # Whether a longer timeout than its own could leave too little key for its round.
+    needs_key_lifetime: bool = False
+
+    def limit_timeout(self, max_timeout_s: float) -> float:
+        return max(min(self.timeout_s, max_timeout_s), self.min_timeout_s)
 
 
 def _awaits_statistic(job: JobCoordinator, jobs: Iterable[JobCoordinator]) -> bool:
@@ -56,6 +67,8 @@ class RoundOpener:
         # The jobs whose last decision lacked a stock report.
         self._unreported_jobs: dict[str, JobCoordinator] = {}
         self._key_limited_until = -math.inf
+        # The shortest timeout among the jobs that need the key's lifetime.
+        self._max_timeout_s = math.inf
         # Until then, a release waits for the inherited jobs whose models are being loaded.
         self._loading_deadline = math.inf
 
@@ -92,7 +105,7 @@ class RoundOpener:
                     if block := self._round_ids.request_block(state):
                         effects.append(Commit(block))
                     if not job.rounds:
-                        effects += self._update_timeout(job)
+                        effects += self._update_timeout(job, now)
         if now < self.deadline:
             return effects
         for index, job_id in enumerate(self.allocator.sort_jobs(self._due_times.pop_due_keys(now), now)):
@@ -104,7 +117,7 @@ class RoundOpener:
                     job.planner.awaits_statistic = _awaits_statistic(job, jobs.values()) or (
                         job.model.is_release() and now < self._loading_deadline and _has_unloaded_job(jobs, state)
                     )
-                    effects += self._update_timeout(job)
+                    effects += self._update_timeout(job, now)
                     effects += self._plan_round(job, now)
                     effects += self._update_report_interval(job, state, now)
                     job.record_delay(state, "", now)
@@ -136,11 +149,22 @@ class RoundOpener:
     def _get_open_time(self, job: JobCoordinator) -> float:
         return self._spreader.get_open_time(job.scheduler.settings.interval_s)
 
-    def _update_timeout(self, job: JobCoordinator) -> list[Effect]:
-        """The jobs share one stock report, which counts only the key that outlives any of their next plans."""
-        sessions = self._shared.sessions
-        self._running_jobs[job.job_id].timeout_s = job.choose_timeout()
-        lifetime_s = STOCK_LIFETIME_FACTOR * max(item.timeout_s for item in self._running_jobs.values())
+    def _update_timeout(self, job: JobCoordinator, now: float) -> list[Effect]:
+        """The jobs share one stock report, which counts only the key that outlives any of their next plans.
+
+        Beside a job that `needs_key_lifetime`, the others get a longer timeout only for transfers that need it, and it
+        counts only from shortly before their round.
+        """
+        sessions, running, jobs = self._shared.sessions, self._running_jobs[job.job_id], self._running_jobs.values()
+        running.timeout_s, running.min_timeout_s = job.choose_timeout(), job.choose_min_timeout()
+        max_s = self._max_timeout_s = min(
+            (item.timeout_s for item in jobs if item.needs_key_lifetime), default=math.inf
+        )
+        # Each job decides again, and gets a new report, within this time.
+        due_at = now + (len(jobs) + 1) * self._shared.stock.max_report_age_s
+        lifetime_s = STOCK_LIFETIME_FACTOR * max(
+            item.limit_timeout(max_s) if item.idle_until <= due_at else min(item.timeout_s, max_s) for item in jobs
+        )
         if sessions.stock_lifetime_s == lifetime_s:
             return []
         sessions.stock_lifetime_s = lifetime_s
@@ -156,17 +180,24 @@ class RoundOpener:
         return [] if intervals.report_interval_s == previous_s else [Send(sessions.get_accepted_ids(), intervals)]
 
     def _plan_round(self, job: JobCoordinator, now: float) -> list[Effect]:
-        job_id = job.job_id
-        allocation, timeout_s = self.allocator.allocate_key(job_id, now), self._running_jobs[job_id].timeout_s
+        job_id, running, scheduler = job.job_id, self._running_jobs[job.job_id], job.scheduler
+        allocation, timeout_s = self.allocator.allocate_key(job_id, now), running.limit_timeout(self._max_timeout_s)
         decision = job.plan_round(self._round_ids.peek_id(), timeout_s, allocation, now)
         self._unreported_jobs.pop(job_id, None)
         if isinstance(decision, Wait):
+            wait = scheduler.expected_shortage or decision
+            running.needs_key_lifetime |= wait.is_endless and wait.cause is WaitCause.KEY_SHORTAGE
+            is_obstructed = decision.cause is WaitCause.HOSPITALS and scheduler.is_obstructed(now)
+            running.idle_until = math.inf if is_obstructed else scheduler.due_at
             if job.scheduler.unreported_ids:
                 self._unreported_jobs[job_id] = job
             return []
         self._round_ids.assign_id(now)
         effects = job.open_round(decision, now)
         self.allocator.record_open(job_id, now)
+        lifetime_s = self._shared.sessions.get_key_lifetimes().quorum_s
+        running.idle_until = scheduler.due_at
+        running.needs_key_lifetime &= scheduler.period_s > MIN_USABLE_FRACTION * lifetime_s
         layout = decision.plan.layout
         load = len(layout.contributor_ids) + len(layout.holder_ids)
         self._spreader.record_open(job_id, load, job.scheduler.settings.interval_s, now)

@@ -388,6 +388,11 @@ class JobCoordinator:
         min_participants = self._shared.policy.min_participants
         return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_s)
 
+    def choose_min_timeout(self) -> float:
+        """Return the timeout without the time that is not known to be needed."""
+        quorum_s, min_participants = self._sessions.get_key_lifetimes().quorum_s, self._shared.policy.min_participants
+        return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_lifetime_s=0.0)
+
     def plan_round(self, round_id: int, timeout_s: float, allocation: Allocation, now: float) -> PlannedRound | Wait:
         """Return a round for `open_round`, or set `wait`."""
         decision = self.planner.plan_round(round_id, self.model, self.get_live_ids(now), timeout_s, now, allocation)

@@ -127,15 +127,15 @@ class RoundPlanner:
         )
         self.lost_statistic = self._find_lost_statistic(model, can_release)
         if self.lost_statistic is not None:
-            scheduler.release_reservation()
+            scheduler.record_obstacle(now)
             return Wait("restoring the feature statistic from the hospitals", WaitCause.READINESS, now + MAX_RETRY_S)
         if self.awaits_statistic:
-            scheduler.release_reservation()
+            scheduler.record_obstacle(now)
             return Wait("waiting for the feature statistic of another job", WaitCause.READINESS, now + MAX_RETRY_S)
         if not model.is_release() or is_probe or can_release:
             is_probe = is_probe or model.needs_probe(sender_ids)
         elif wait := self._await_release(release_size, now):
-            scheduler.release_reservation()
+            scheduler.record_obstacle(now)
             return wait
         else:
             weight_limit = NEGLIGIBLE_LIMIT
