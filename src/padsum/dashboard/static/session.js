@@ -1,7 +1,7 @@
 // The dashboard token, and the requests that carry it.
 
 // Longer or non-ASCII text does not fit an HTTP header.
-const TOKEN_PATTERN = /^[ -~]{16,2000}$/;
+const TOKEN_PATTERN = /^[ -~]{16,1000}$/;
 const REQUEST_TIMEOUT_MS = 10000;
 
 export class TokenError extends Error {}
@@ -19,7 +19,7 @@ export function adoptFragmentToken() {
 }
 
 export async function fetchJson(path, signal) {
-  if (!TOKEN_PATTERN.test(getToken())) throw new TokenError("A dashboard token has 16 to 2,000 ASCII characters.");
+  if (!TOKEN_PATTERN.test(getToken())) throw new TokenError("A dashboard token has 16 to 1,000 ASCII characters.");
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${getToken()}` },
     signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
