@@ -9,9 +9,10 @@ from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
 from padsum.coordinator.requests import JobNumberTakenError, StartedJob
 from padsum.datasets.policy import LabelPolicy
+from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec, get_schedule_keys
 from padsum.learning.model import create_model
-from padsum.operations.jobs import start_job, update_job
+from padsum.operations.jobs import build_job, start_job, update_job
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import JobSchedule
@@ -68,3 +69,16 @@ async def test_schedule_is_not_signed_and_a_taken_number_is_replaced(tmp_path):
     statement = submission.model.progress.signed_job.decode_statement()
     assert (statement.job_number, get_schedule_keys(statement.job)) == (5, {})
     assert client.start_job.await_args.args[1] == JobSchedule(0, 2)
+
+
+@pytest.mark.parametrize("key", ["model.depth", '"model.depth"', "'model.depth'"])
+def test_nested_trainer_option_overrides_a_nested_one(tmp_path, key):
+    (path := tmp_path / "job.toml").write_text("[trainer_options.model]\ndepth = 3\nwidth = 8")
+    assert build_job(path, None).trainer_options == {"model.depth": 3, "model.width": 8}
+    job = build_job(path, [f"trainer_options.{key}=5"], base_job=build_job(path, None))
+    assert job.trainer_options == {"model.depth": 5, "model.width": 8}
+
+
+def test_error_for_a_trainer_option_names_the_permitted_types():
+    with pytest.raises(ConfigError, match=r"trainer_options.*expected true or false or"):
+        build_job(None, ["trainer_options.sizes=[1, 2]"])

@@ -24,6 +24,7 @@ _FREE_FORM_TABLE_NAME = "trainer_options"
 _MISSPELLED_VALUE_PATTERN = re.compile(r"true|false|(?-i:None)|[+-]?(\.\d+|\d+\.)(e[+-]?\d+)?", re.IGNORECASE)
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
 _SITE_PATH_PATTERN = re.compile(r"\.(learning\.data|key_device\.\w+_path|coordinator\.etcd_binary)$")
+_KEY_PART_PATTERN = re.compile(r"""(?:^|\.)(?:["']([^"']*)["']|([^.]*))""")
 _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
 _TYPE_DESCRIPTIONS: dict[type, str] = {
     inspect.BoolType: "true or false",
@@ -113,11 +114,14 @@ def merge_tables(base: Mapping[str, Any], overrides: Mapping[str, Any]) -> Table
     merged = dict(base)
     for key, value in overrides.items():
         both_tables = isinstance(value, Mapping) and isinstance(merged.get(key), Mapping)
-        merged[key] = merge_tables(merged[key], value) if both_tables else value
+        if both_tables and key == _FREE_FORM_TABLE_NAME:
+            merged[key] = flatten_table(merged[key]) | flatten_table(value)
+        else:
+            merged[key] = merge_tables(merged[key], value) if both_tables else value
     return merged
 
 
-def flatten_table(table: Table, prefix: str = "") -> Table:
+def flatten_table(table: Mapping[str, Any], prefix: str = "") -> Table:
     """Return the values by their dotted key."""
     values = {}
     for key, value in table.items():
@@ -141,7 +145,7 @@ def parse_overrides(assignments: Sequence[str]) -> Table:
                     f"--set {assignment}: write true, false or a number such as 0.5, or put a text in double quotes"
                     + "; TOML has no None, so omit the key for its default" * (value == "None")
                 ) from None
-        for name in reversed(key.strip().split(".")):
+        for name in reversed([quoted or bare for quoted, bare in _KEY_PART_PATTERN.findall(key.strip())]):
             value = {name: value}
         table = merge_tables(table, value)
     return table
@@ -173,6 +177,7 @@ def _parse_value(value: Any, key_path: str) -> Any:
     if isinstance(value, float) and math.isnan(value):
         raise ConfigError(f"{key_path} = nan: expected a number")
     if isinstance(value, Mapping):
+        value = flatten_table(value) if key_path.endswith(_FREE_FORM_TABLE_NAME) else value
         return {key: _parse_value(item, f"{key_path}.{key}".removeprefix(".")) for key, item in value.items()}
     if isinstance(value, list):
         return [_parse_value(item, f"{key_path}[{index}]") for index, item in enumerate(value)]
@@ -186,9 +191,12 @@ def format_value(value: Any) -> str:
 def _find_type(root_type: type, key_path: str) -> inspect.Type | None:
     """Return the declared type of the value at `key_path`, without `| None`."""
     info: inspect.Type | None = inspect.type_info(root_type)
-    for name, _ in _KEY_PATH_PATTERN.findall(key_path):
+    # msgspec writes the key of a dict as "[...]".
+    for name, _ in _KEY_PATH_PATTERN.findall(key_path.replace("[...]", "[0]")):
         if isinstance(info, inspect.StructType):
             info = next((field.type for field in info.fields if field.encode_name == name), None)
+        elif isinstance(info, inspect.DictType):
+            info = info.value_type
         else:
             info = info.item_type if isinstance(info, inspect.CollectionType) else None
         if isinstance(info, inspect.UnionType):

@@ -179,7 +179,7 @@ def create_flower_trainer(target: Any, context: TrainerContext, source_path: Pat
     """
     if isinstance(target, ClientApp):
         project = read_project(source_path) if source_path else FlowerProject()
-        return FlowerTrainer(_bind_app(target, project, context), context, needs_process_per_call=True, project=project)
+        return FlowerTrainer(_bind_app(target, project, context), context, context.hospital_id is not None, project)
     if callable(target) and (create_client := _bind_client_function(target, context)):
         return FlowerTrainer(create_client, context, needs_process_per_call=True)
     get_client: Callable[[], Any] = cache(target) if callable(target) else lambda: target
@@ -206,12 +206,16 @@ def _bind_app(app: ClientApp, project: FlowerProject, context: TrainerContext) -
     # The ServerApp derives the message's configuration from the other options itself.
     overrides = {key: value for key, value in context.options.items() if key not in project.run_config}
 
-    def create_client(state: RecordDict) -> AppClient:
+    def load_instruction() -> TrainInstruction:
         if path:
-            instruction = TrainInstruction(_load_arrays(str(path)), configs={"config": run_config})
-        else:
-            instruction = capture_instruction(server_app, run_config)
-        return AppClient(app, _create_flower_context(context, run_config, state), instruction, overrides)
+            return TrainInstruction(_load_arrays(str(path)), configs={"config": run_config})
+        return capture_instruction(server_app, run_config)
+
+    # Only a hospital trains, which changes the strategy's state. Elsewhere the ServerApp runs once.
+    get_instruction = cache(load_instruction) if context.hospital_id is None else load_instruction
+
+    def create_client(state: RecordDict) -> AppClient:
+        return AppClient(app, _create_flower_context(context, run_config, state), get_instruction(), overrides)
 
     return create_client
 

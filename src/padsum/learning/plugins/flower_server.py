@@ -2,17 +2,20 @@
 
 import inspect
 import logging
+import os
 import pkgutil
 import tomllib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import wraps
 from itertools import chain, islice
 from pathlib import Path
-from typing import Any, Final, NoReturn
+from typing import Any, Final, NoReturn, get_type_hints
 
 from flwr.common import Context, Message, RecordDict
 from flwr.common.config import flatten_dict
+from flwr.server import Grid
 
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
@@ -59,12 +62,28 @@ class _MessageSent(BaseException):
         self.message = message
 
 
-class _RecordingGrid:
+class _RecordingGrid(Grid):  # type: ignore[misc, unused-ignore]
     def __init__(self, node_count: int = _NODE_COUNT) -> None:
         self._node_count = node_count
 
+    def set_run(self, run: object) -> None:
+        pass
+
+    @property
+    def run(self) -> Any:
+        """Flower's releases define its class in different modules."""
+        return get_type_hints(Grid.run.fget)["return"].create_empty(0)  # type: ignore[attr-defined, unused-ignore]
+
+    def create_message(
+        self, content: RecordDict, message_type: str, dst_node_id: int, group_id: str, ttl: float | None = None
+    ) -> Message:
+        return Message(content, dst_node_id, message_type, ttl=ttl, group_id=group_id)
+
     def get_node_ids(self) -> list[int]:
         return list(range(1, self._node_count + 1))
+
+    def pull_messages(self, *_: object, **__: object) -> list[Message]:
+        return []
 
     def send_and_receive(self, messages: Iterable[Message], **_: object) -> NoReturn:
         message = next(iter(messages), None)
@@ -128,6 +147,8 @@ def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
 
     def get_attribute(strategy: Any, name: str) -> Any:
         value = object.__getattribute__(strategy, name)
+        if name == "start":
+            return _omit_evaluation(value)
         if name != "configure_train":
             return value
 
@@ -164,12 +185,35 @@ def _replace_server_runtime() -> Iterator[None]:
             identity.run_id = identity.node_id = identity.task_id = 0
         with suppress(ImportError):
             strategy_type = pkgutil.resolve_name("flwr.serverapp.strategy:Strategy")
-            start = strategy_type.start
-
-            def start_without_evaluation(*arguments: Any, evaluate_fn: object = None, **options: Any) -> Any:
-                """`evaluate_fn` would precede the first message, and read data that only the server has."""
-                return start(*arguments, **options)
-
-            stack.callback(setattr, strategy_type, "start", start)
-            strategy_type.start = start_without_evaluation
+            stack.callback(setattr, strategy_type, "start", strategy_type.start)
+            strategy_type.start = _omit_evaluation(strategy_type.start)
+        stack.callback(setattr, os, "mkdir", os.mkdir)
+        os.mkdir = _permit_existing_directories(os.mkdir)
         yield
+
+
+def _omit_evaluation(start: Callable[..., Any]) -> Callable[..., Any]:
+    """`evaluate_fn` would precede the first message, and read data that only the server has."""
+
+    @wraps(start)
+    def start_without_evaluation(*arguments: Any, **options: Any) -> Any:
+        call = inspect.signature(start).bind(*arguments, **options)
+        for values in (call.arguments, *(item for item in call.arguments.values() if type(item) is dict)):
+            if values.get("evaluate_fn"):
+                values["evaluate_fn"] = lambda *_, **__: None
+        return start(*call.args, **call.kwargs)
+
+    return start_without_evaluation
+
+
+def _permit_existing_directories(mkdir: Callable[..., None]) -> Callable[..., None]:
+    """Under Flower, a ServerApp runs once, and many create a directory for that run. Here it runs before each call."""
+
+    def create_directory(path: Any, *arguments: Any, **options: Any) -> None:
+        try:
+            mkdir(path, *arguments, **options)
+        except FileExistsError:
+            if not Path(os.fsdecode(path)).is_dir():
+                raise
+
+    return create_directory
