@@ -20,4 +20,4 @@ The state and the pauses are dated by further items in the list of decisions, so
 
 **Tests.** `tests/hospital/test_restrictions.py`, and old bundles in the seeded simulation: `tests/simulation/test_old_bundles.py`, which finds a site that ignores the log's copy.
 
-**What remains.** A decision that no copy outside the restored files has received: the site then has the same history as one that never made it. Settings in `site.toml` go back with the bundle.
+**What remains.** A decision that no copy outside the restored files has received: the site then has the same history as one that never made it. [Settings in `site.toml`](old-bundle-reverted-settings.md) were added later.

@@ -1,12 +1,19 @@
-"""An old copy of the bundle forgets no refusal, pause or departure, and keeps none that was undone."""
+"""An old bundle forgets no refusal, pause, departure or stricter setting, and keeps none that was undone."""
 
 import shutil
+from functools import partial
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from padsum.config.site import DECISIONS_FILE_NAME, DECISIONS_MARKER_NAME, SETTINGS_FILE_NAME, Consent
+from padsum.config.site import (
+    DECISIONS_FILE_NAME,
+    DECISIONS_MARKER_NAME,
+    SETTINGS_FILE_NAME,
+    Consent,
+    read_site_settings,
+)
 from padsum.errors import ConfigError
 from padsum.hospital.restrictions import Restriction, decode_restrictions, encode_restrictions, list_copy_paths
 from padsum.hospital.site import Site
@@ -14,6 +21,7 @@ from padsum.learning.feature_statistic.record import StoredUpload
 from padsum.masking.id_sets import pack_ids
 from padsum.masking.policy import Policy
 from padsum.operations import site as commands
+from padsum.operations import site_resources
 from padsum.operations.transaction import open_transaction
 from padsum.protocol.releases import Release
 from padsum.protocol.restrictions import MAX_RESTRICTION_BYTES
@@ -114,13 +122,77 @@ def test_old_bundle_forgets_no_decision_after_the_clock_was_set_back(config, nam
     assert not find_denial(config)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="site.toml has no copy outside the bundle")
 def test_old_bundle_forgets_no_stricter_setting(config):
     commands.change_settings(config.bundle_directory, require_approval=True)
     Site(config).consent.store_copies()
     restore_first_bundle(config)
     (config.bundle_directory / SETTINGS_FILE_NAME).unlink()
     assert find_denial(config) == "awaiting approval"
+
+
+LENIENT_SETTINGS = 'require_approval = false\nmin_cohort_size = 11\n[datasets]\nkept = "a"\nchildren = "b"\n'
+STRICT_SETTINGS = 'require_approval = true\nmin_cohort_size = 24\ntrainers = ["own:Trainer"]\n[datasets]\nkept = "a"\n'
+
+
+def edit_settings(config, text):
+    (config.bundle_directory / SETTINGS_FILE_NAME).write_text(text)
+    commands.pin_decisions(config)
+
+
+def restrict_by_commands(config):
+    commands.update_settings(config, lambda _: {"require_approval": True, "min_cohort_size": 24})
+    site_resources.remove_dataset(config, "children")
+    site_resources.permit_trainer(config, "own:Trainer", is_permitted=True)
+    site_resources.permit_trainer(config, "builtin", is_permitted=False)
+
+
+def summarize_settings(settings):
+    has_builtin_trainer = "builtin" in settings.get_trainers("builtin")
+    return settings.require_approval, settings.min_cohort_size, has_builtin_trainer, list(settings.datasets)
+
+
+@pytest.mark.parametrize("is_backup_dated", [False, True])
+@pytest.mark.parametrize("source", ["dataset", "log"])
+@pytest.mark.parametrize("restrict", [restrict_by_commands, partial(edit_settings, text=STRICT_SETTINGS)])
+def test_stricter_settings_return_to_an_old_bundle_until_they_are_undone(
+    config, tmp_path, restrict, source, is_backup_dated
+):
+    (config.bundle_directory / SETTINGS_FILE_NAME).write_text(LENIENT_SETTINGS)
+    for name in "ab":
+        (config.bundle_directory / name).mkdir()
+    if is_backup_dated:
+        commands.pin_decisions(config)
+    shutil.copytree(config.bundle_directory, tmp_path / "backup")
+    commands.pin_decisions(config)
+    restrict(config)
+    content = encode_restrictions(Site(config).consent.restrictions)
+    assert b"children" not in content
+    shutil.rmtree(config.bundle_directory)
+    shutil.copytree(tmp_path / "backup", config.bundle_directory)
+    if source == "log":
+        list_copy_paths(config)[1].unlink()
+        commands.pin_decisions(config)  # As at the daemon's start, before its first session.
+    monitor = Site(config).consent
+    if source == "log":
+        monitor.add_restrictions(decode_restrictions(content))
+    assert summarize_settings(monitor.settings) == (True, 24, False, ["kept"])
+
+    monitor.store_copies()
+    commands.pin_decisions(config)
+    assert summarize_settings(read_site_settings(config.bundle_directory)) == (True, 24, False, ["kept"])
+    edit_settings(config, LENIENT_SETTINGS)
+    monitor.add_restrictions(decode_restrictions(content))
+    monitor.reload_changed_files()
+    assert summarize_settings(monitor.settings) == (False, 11, True, ["kept", "children"])
+
+
+def test_removed_data_set_has_the_only_copy_of_its_removal(config, tmp_path):
+    config = replace(config, learning=replace(config.learning, data=None))
+    commands.update_settings(config, lambda _: {"datasets": {"children": tmp_path / "dataset"}})
+    shutil.copytree(config.bundle_directory, tmp_path / "backup")
+    site_resources.remove_dataset(config, "children")
+    shutil.copytree(tmp_path / "backup", config.bundle_directory, dirs_exist_ok=True)
+    assert not Site(config).consent.settings.datasets
 
 
 def test_site_that_has_left_needs_to_rejoin_also_with_an_old_bundle(config):

@@ -13,6 +13,7 @@ from padsum.config.site import (
     DECISIONS_FILE_NAME,
     SETTINGS_FILE_NAME,
     Consent,
+    SiteSettings,
     read_consent,
     read_site_settings,
 )
@@ -24,6 +25,7 @@ from padsum.hospital.restrictions import (
     list_copy_paths,
     list_restrictions,
     read_copies,
+    restore_settings,
 )
 from padsum.protocol.messages import Abstention
 from padsum.storage import create_directory, read_if_exists, write_durably
@@ -148,7 +150,8 @@ class ConsentMonitor:
         groups = [(CONFIG_FILE_NAME,), (DECISIONS_FILE_NAME,)]
         groups += [(SETTINGS_FILE_NAME,)] * settings.has_restrictions
         self._required_groups = [group for group in groups if names.intersection(group)]
-        self._consent, self.settings = apply_restrictions(consent, self.restrictions), settings
+        self._consent = apply_restrictions(consent, self.restrictions)
+        self.settings: SiteSettings = restore_settings(self._config, settings, consent, self._consent)
         self.restrictions = list_restrictions(self._consent)
         if restored := set(self.restrictions).difference(list_restrictions(consent)):
             logger.warning("%s is an old copy; these later decisions still hold: %s", DECISIONS_FILE_NAME, restored)

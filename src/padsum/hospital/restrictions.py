@@ -1,4 +1,4 @@
-"""A site's *restrictions*: the refusals, pauses and departure in force. They outlive an old copy of its bundle.
+"""A site's *restrictions*: its refusals, pauses, departure and stricter settings. They outlive an old bundle.
 
 Copies are in `data/`, in each data set, and signed in the round log. A copied restriction holds unless the bundle has a
 decision on the same subject that is at least as recent. So a copy permits nothing, and the administrator can undo it.
@@ -14,8 +14,9 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
-from padsum.config.site import Consent, JobDecision
+from padsum.config.site import Consent, JobDecision, SiteSettings
 from padsum.errors import PadsumError, check_format_version
+from padsum.hospital.dated_settings import SETTING_PREFIX, restrict_settings
 from padsum.hospital.ledger_copies import list_copy_directories
 from padsum.protocol.restrictions import MAX_RESTRICTION_BYTES
 from padsum.storage import decode_with_checksum, encode_with_checksum, read_if_exists
@@ -96,9 +97,18 @@ def apply_restrictions(consent: Consent, restrictions: Iterable[Restriction]) ->
     return replace(consent, state=state, decisions=tuple(decisions), paused_job_ids=tuple(paused_ids))
 
 
+def restore_settings(
+    config: HospitalConfig, settings: SiteSettings, stored: Consent, restored: Consent
+) -> SiteSettings:
+    """Return the bundle's `settings` with the restrictions that `apply_restrictions` has added to its `stored` ones."""
+    subjects = {item.job_id for item in restored.decisions[len(stored.decisions) :]}
+    return restrict_settings(settings, config.learning.trainer, subjects)
+
+
 def encode_restrictions(restrictions: Iterable[Restriction]) -> bytes:
     """Return the content of the log's copy, or no bytes for none. If that is full, it omits the oldest jobs."""
-    items = sorted(restrictions, key=lambda item: (item.subject == _STATE_SUBJECT or "/" in item.subject, item))
+    prefixes = _STATE_SUBJECT, SETTING_PREFIX
+    items = sorted(restrictions, key=lambda item: (item.subject.startswith(prefixes) or "/" in item.subject, item))
     while len(content := msgspec.msgpack.encode(items)) > MAX_RESTRICTION_BYTES:
         del items[: len(items) // 8 + 1]
     return content if items else b""

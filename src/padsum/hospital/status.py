@@ -17,7 +17,7 @@ from padsum.errors import ConfigError
 from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
 from padsum.hospital.ledger_copies import open_ledger
 from padsum.hospital.patient_budgets import DatasetBudget, PatientBudgets
-from padsum.hospital.restrictions import restore_restrictions
+from padsum.hospital.restrictions import restore_restrictions, restore_settings
 from padsum.hospital.sent_log import read_totals
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
@@ -172,8 +172,8 @@ def get_status_path(config: HospitalConfig) -> str:
 
 def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state: DaemonState) -> SiteStatus:
     try:
-        consent = restore_restrictions(config, read_consent(config.bundle_directory))
-        settings = read_site_settings(config.bundle_directory)
+        consent = restore_restrictions(config, stored := read_consent(config.bundle_directory))
+        settings = restore_settings(config, read_site_settings(config.bundle_directory), stored, consent)
     except (ConfigError, OSError) as error:
         consent, settings = Consent("paused"), SiteSettings()
         daemon = replace(

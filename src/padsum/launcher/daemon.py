@@ -155,12 +155,12 @@ async def _install_certificates(config: NodeConfig) -> None:
 
 
 async def _watch_bundle(config: NodeConfig, signing_key: bytes | None, stop: Callable[[], object]) -> None:
-    """Copy an edited `require_approval`, and call `stop` after a key replacement or an adoption."""
+    """Record each edit of site.toml, and call `stop` after a key replacement or an adoption."""
     while not await asyncio.to_thread(_find_key_change, config, signing_key):
         if isinstance(config, HospitalConfig):
             # The site reports unreadable decisions itself, and a failed write is repeated.
             with contextlib.suppress(OSError, PadsumError):
-                await asyncio.to_thread(pin_decisions, config.bundle_directory)
+                await asyncio.to_thread(pin_decisions, config)
         await asyncio.sleep(BUNDLE_POLL_INTERVAL_S)
     stop()
 

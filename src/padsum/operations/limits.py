@@ -136,7 +136,7 @@ def pin_limits(config: HospitalConfig) -> None:
             with open_transaction(directory) as transaction:
                 write_limits(transaction, directory, accepted)
         (directory / LIMITS_FILE_NAME).unlink(missing_ok=True)
-        pin_decisions(directory)
+        pin_decisions(config)
     except (OSError, PadsumError) as error:
         logger.warning("cannot store the checksummed copies of the site's limits and decisions: %s", error)
 

@@ -3,7 +3,7 @@
 import contextlib
 import http.client
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.config.address import LOOPBACK_HOST
-from padsum.config.nodes import HospitalConfig
+from padsum.config.nodes import HospitalConfig, load_hospital_config
 from padsum.config.site import (
     DECISIONS_FILE_NAME,
     DECISIONS_MARKER,
@@ -31,12 +31,14 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.hospital.consent import compute_statistic_code
 from padsum.hospital.daemon_port import find_daemon_port
+from padsum.hospital.dated_settings import DATED_KEYS, date_settings
 from padsum.hospital.restrictions import (
     date_state,
     encode_copy,
     list_copy_paths,
     list_restrictions,
     restore_restrictions,
+    restore_settings,
 )
 from padsum.hospital.status import (
     DaemonState,
@@ -92,58 +94,92 @@ def read_site_status(config: HospitalConfig, job_reference: str | None = None) -
 
 
 def write_settings(transaction: Transaction, bundle_directory: Path, changes: dict[str, Any]) -> None:
-    """A value of None in `changes` leaves its key as it is."""
+    """A value of None in `changes` leaves its key as it is. `update_settings` also dates a restriction."""
     if changes := {key: value for key, value in changes.items() if value is not None}:
         settings = SiteSettings(**msgspec.structs.asdict(read_site_settings(bundle_directory)) | changes)
-        transaction.write_file(
-            bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings, bundle_directory.absolute()))
-        )
+        _write_settings_file(transaction, bundle_directory, settings)
         if changes.keys() & {"require_approval", "min_cohort_size"}:
             decisions = _build_decisions(read_consent(bundle_directory), settings)
             _write_decisions(transaction, bundle_directory, decisions)
 
 
 def change_settings(bundle_directory: Path, **changes: Any) -> None:
+    """A value of None in `changes` leaves its key as it is."""
+    changes = {key: value for key, value in changes.items() if value is not None}
+    if changes.keys() & DATED_KEYS:
+        update_settings(load_hospital_config(bundle_directory), lambda _: changes)
+        return
     with open_transaction(bundle_directory) as transaction:
         write_settings(transaction, bundle_directory, changes)
 
 
+def update_settings(config: HospitalConfig, build_changes: Callable[[SiteSettings], dict[str, Any]]) -> SiteSettings:
+    """Return the new settings. `build_changes` gets those in force, which an old bundle's site.toml may lack."""
+    # A data set that is removed needs a copy too, since an old bundle still names it.
+    copy_paths = list_copy_paths(config)
+    with open_transaction(directory := config.bundle_directory) as transaction:
+        consent, settings = _restore_decisions(config, read_consent(directory), read_site_settings(directory))
+        settings = SiteSettings(**msgspec.structs.asdict(settings) | build_changes(settings))
+        consent = date_settings(consent, settings, config.learning.trainer, now := time.time(), now)
+        _write_settings_file(transaction, directory, settings)
+        _write_decisions(transaction, directory, _build_decisions(consent, settings))
+    _write_copies({*copy_paths[1:], *list_copy_paths(config)[1:]}, consent)
+    return settings
+
+
 def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
-    try:
-        decisions = _collect_decisions(bundle_directory)
-    except VanishedDecisionsError:
-        decisions = _build_decisions(Consent("paused"), read_site_settings(bundle_directory))
-    _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
+    consent = change(_read_consent_or_pause(bundle_directory))
+    _write_decisions(transaction, bundle_directory, _build_decisions(consent, read_site_settings(bundle_directory)))
 
 
 def _change_consent(config: HospitalConfig, change: Callable[[Consent], Consent]) -> None:
     """Record a decision of the administrator, together with the restrictions that an old bundle lacks."""
-    consent = Consent()
+    with open_transaction(directory := config.bundle_directory) as transaction:
+        stored_consent, stored_settings = _read_consent_or_pause(directory), read_site_settings(directory)
+        consent, settings = _restore_decisions(config, stored_consent, stored_settings)
+        consent = date_state(change(date_state(consent, 0.0)), time.time())
+        if settings != stored_settings:
+            _write_settings_file(transaction, directory, settings)
+        _write_decisions(transaction, directory, _build_decisions(consent, settings))
+    _write_copies(list_copy_paths(config)[1:], consent)
 
-    def change_restored_consent(stored: Consent) -> Consent:
-        nonlocal consent
-        consent = date_state(change(date_state(restore_restrictions(config, stored), 0.0)), time.time())
-        return consent
 
-    with open_transaction(config.bundle_directory) as transaction:
-        write_consent(transaction, config.bundle_directory, change_restored_consent)
-    for path in list_copy_paths(config)[1:]:
-        # The daemon writes every copy too, and logs a failure. This covers a decision while it is stopped.
+def pin_decisions(config: HospitalConfig) -> None:
+    """Record an earlier release's decisions, edits of site.toml, and the restrictions that an old bundle lacks."""
+    directory = config.bundle_directory
+    has_earlier_file = path_exists(earlier_path := directory / CONSENT_FILE_NAME)
+    decisions = _build_decisions(*_restore_decisions(config, read_consent(directory), read_site_settings(directory)))
+    if has_earlier_file or decisions != (read_decisions(directory) or Decisions()):
+        _change_consent(config, lambda consent: consent)
+        earlier_path.unlink(missing_ok=True)
+
+
+def _read_consent_or_pause(bundle_directory: Path) -> Consent:
+    try:
+        return read_consent(bundle_directory)
+    except VanishedDecisionsError:
+        return Consent("paused")
+
+
+def _restore_decisions(config: HospitalConfig, stored: Consent, settings: SiteSettings) -> tuple[Consent, SiteSettings]:
+    """Add the copies' restrictions, and date the edits of site.toml.
+
+    An undated permission may be from a backup, so it follows only the bundle's own decisions, and no later copy.
+    """
+    settings = restore_settings(config, settings, stored, consent := restore_restrictions(config, stored))
+    return date_settings(consent, settings, config.learning.trainer, time.time(), 0.0), settings
+
+
+def _write_copies(paths: Iterable[Path], consent: Consent) -> None:
+    """The daemon writes every copy too, and logs a failure. This covers a decision while it is stopped."""
+    for path in paths:
         with contextlib.suppress(OSError, PadsumError), open_transaction(path.parent) as transaction:
             transaction.write_file(path, encode_copy(list_restrictions(consent)))
 
 
-def pin_decisions(bundle_directory: Path) -> None:
-    """Give the decisions of an earlier release, and an edited `require_approval`, their checksummed copy."""
-    has_earlier_file = path_exists(earlier_path := bundle_directory / CONSENT_FILE_NAME)
-    if has_earlier_file or _collect_decisions(bundle_directory) != (read_decisions(bundle_directory) or Decisions()):
-        with open_transaction(bundle_directory) as transaction:
-            write_consent(transaction, bundle_directory, lambda consent: consent)
-        earlier_path.unlink(missing_ok=True)
-
-
-def _collect_decisions(bundle_directory: Path) -> Decisions:
-    return _build_decisions(read_consent(bundle_directory), read_site_settings(bundle_directory))
+def _write_settings_file(transaction: Transaction, bundle_directory: Path, settings: SiteSettings) -> None:
+    content = encode_table(build_table(settings, bundle_directory.absolute()))
+    transaction.write_file(bundle_directory / SETTINGS_FILE_NAME, content)
 
 
 def _build_decisions(consent: Consent, settings: SiteSettings) -> Decisions:

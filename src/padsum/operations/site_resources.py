@@ -1,21 +1,19 @@
 """At a hospital: changes the data sets and the trainers that jobs may use. A running daemon follows within seconds."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from padsum.config.nodes import HospitalConfig
-from padsum.config.site import SiteSettings, read_site_settings
+from padsum.config.site import SiteSettings
 from padsum.datasets.dataset import read_manifest
 from padsum.errors import ConfigError
-from padsum.operations.site import write_settings
-from padsum.operations.transaction import open_transaction
+from padsum.operations.site import update_settings
 
 
 def add_dataset(config: HospitalConfig, name: str, directory: Path) -> None:
     """A name that exists gets the new `directory`."""
     read_manifest(directory)
-    _update_settings(config, lambda settings: {"datasets": settings.datasets | {name: directory.absolute()}})
+    update_settings(config, lambda settings: {"datasets": settings.datasets | {name: directory.absolute()}})
 
 
 def remove_dataset(config: HospitalConfig, name: str) -> None:
@@ -24,7 +22,7 @@ def remove_dataset(config: HospitalConfig, name: str) -> None:
             raise ConfigError(f"name={name!r} is not among the data sets of site.toml, {list(settings.datasets)}")
         return {"datasets": {key: path for key, path in settings.datasets.items() if key != name}}
 
-    _update_settings(config, build_changes)
+    update_settings(config, build_changes)
 
 
 def permit_trainer(config: HospitalConfig, trainer: str, *, is_permitted: bool) -> tuple[str, ...]:
@@ -36,11 +34,4 @@ def permit_trainer(config: HospitalConfig, trainer: str, *, is_permitted: bool) 
             raise ConfigError(f"trainer={trainer!r} is not among the permitted trainers, {list(trainers)}")
         return {"trainers": tuple(item for item in trainers if item != trainer) + (trainer,) * is_permitted}
 
-    return tuple(_update_settings(config, build_changes)["trainers"])
-
-
-def _update_settings(config: HospitalConfig, build_changes: Callable[[SiteSettings], dict[str, Any]]) -> dict[str, Any]:
-    with open_transaction(config.bundle_directory) as transaction:
-        changes = build_changes(read_site_settings(config.bundle_directory))
-        write_settings(transaction, config.bundle_directory, changes)
-    return changes
+    return update_settings(config, build_changes).get_trainers(config.learning.trainer)
