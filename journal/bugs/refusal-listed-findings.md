@@ -10,6 +10,6 @@ options still names them, which keeps a mistyped label from costing budget.
 The other texts of a site were then read for the same fault. Three depended on the records, and no longer do: how an import has moved patients, which attribute of a subgroup is absent, and the
 [failure of a plug-in](import-error-revealed-record.md).
 
-**What remains.** Whether a site refuses still depends on its set of labels, except for a count, on its attributes, and on whether an import has moved patients. The guarantee excludes these.
+The refusals themselves [followed later](one-patient-decided-a-refusal.md).
 
-**Tests.** `test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_text` and `test_refusal_does_not_say_how_the_records_have_changed`.
+**Tests.** `test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_text`.

@@ -21,6 +21,7 @@ from padsum.hospital.site import Site
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model
+from padsum.learning.plugins.deadline import DeadlineTrainer
 from padsum.learning.plugins.messages import pinned_descriptors
 from padsum.operations.doctor import _check_data, check_bundle
 from padsum.operations.site import change_settings
@@ -268,7 +269,6 @@ async def test_damage_that_makes_a_computation_raise_is_named(config, jobs):
         compute_with_damage(contributor, model, find_array(config, "features"), ValueError("Input contains NaN"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check precedes a call of a fixed duration")
 async def test_damage_during_a_computation_of_a_fixed_duration_discards_its_result(config, jobs):
     contributor, model = await import_dataset(config, jobs, "adults")
     with (
@@ -276,6 +276,24 @@ async def test_damage_during_a_computation_of_a_fixed_duration_discards_its_resu
         pytest.raises(JobRefusedError, match="is damaged"),
     ):
         compute_with_damage(contributor, model, find_array(config, "features"))
+
+
+async def test_damage_during_a_call_becomes_known_only_at_the_end_of_the_fixed_duration(config, jobs):
+    contributor, model = await import_dataset(config, jobs, "adults")
+    (check,), plugin = contributor.site.integrity_checks[-1:], mock.Mock(DeadlineTrainer)
+    known_damage = []
+    plugin.wait_for_finish.side_effect = lambda: known_damage.append(check.damage)
+
+    def damage_array():
+        plugin.reserve_time.assert_called_once()
+        flip_last_bit(find_array(config, "features"))
+
+    with (
+        mock.patch.object(contributor.site.plugins, "get_fixed_duration", return_value=1.0),
+        pytest.raises(JobRefusedError, match="is damaged"),
+    ):
+        contributor._compute_on_verified_data(damage_array, model.job, check.dataset, plugin)
+    assert known_damage == [""]
 
 
 async def test_damaged_images_are_not_given_to_a_plugin(config, jobs):

@@ -116,8 +116,29 @@ def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contri
     contributor.check_job(model.update_job(sign_update(model.progress, model.job, renewed)))
 
 
-@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="one patient's finding adds a label to the data set")
-def test_finding_of_one_patient_decides_no_refusal_of_a_training_job():
-    selection = Selection(unlisted_sources=UnlistedSources(others="labels"))
-    dataset = dataclasses.replace(build_dataset(20, label_count=2), selection=selection)
-    build_contributor(dataset=dataset).check_job(create_model(build_job()))
+@pytest.mark.parametrize(
+    "unlisted_sources",
+    [
+        UnlistedSources(others="labels"),
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=JobRefusedError, reason="0.5.0 has not recorded where an import's labels are from"
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize(("site_label_count", "job_label_count"), [(2, 1), (1, 2)])
+def test_finding_of_one_patient_decides_no_refusal_of_a_training_job(
+    unlisted_sources, site_label_count, job_label_count
+):
+    dataset = dataclasses.replace(
+        build_dataset(20, label_count=site_label_count),
+        selection=Selection(unlisted_sources=unlisted_sources),
+        importer_version="0.5.0",
+    )
+    contributor, model = build_contributor(dataset=dataset), create_model(build_job(job_label_count))
+    for _ in range(3):
+        contribution = contributor.compute(model)
+        assert contribution.error is None
+        model = advance_model(model)

@@ -228,8 +228,9 @@ def test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_t
     contributor = build_contributor(dataset=dataset, privacy=model.job.privacy)
     expected_values = choose_count_encoding(model.progress).build_values(np.array([3.0, 0, negative_count]))
     assert contributor.compute(model).values.tolist() == expected_values.tolist()
-    with pytest.raises(JobRefusedError, match=r"job\.labels") as error:
-        build_contributor(dataset=dataset).check_job(create_model(build_job(backbone="other", feature_count=1)))
+    job = build_job(backbone="other", feature_count=2 if unlisted_sources else 1)
+    with pytest.raises(JobRefusedError, match=r"job\.(labels|feature_count)") as error:
+        build_contributor(dataset=dataset).check_job(create_model(job))
     assert "kaposi" not in str(error.value)
 
 

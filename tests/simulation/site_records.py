@@ -81,10 +81,12 @@ class PatientChecker(BudgetChecker):
         super().__init__(simulation.checker, lifetime_limit)
         self._simulation = simulation
 
-    def observe_update(self, update, job_id, split, *arguments):
+    def observe_update(self, update, job_id, split, weight, noise_deviation):
         records = self._simulation.records.get(self._simulation.timeline.process.machine.node_id)
         group = (SPLITS.index(split) - (records.rotation if records else 0)) % len(SPLITS)
-        super().observe_update(update, job_id, group, *arguments)
+        row_masks = records and records.learning_site.budget.get_row_masks(job_id)
+        is_read = not row_masks or row_masks[SPLITS.index(split)].any()
+        super().observe_update(update, job_id, group, weight * is_read, noise_deviation)
 
     def check_limits(self):
         super().check_limits()

@@ -6,7 +6,7 @@ from tests.simulation.loop import ViolationError
 from tests.simulation.site_records import RecordSimulation
 from tests.support.planting import plant_wrappers, return_constant
 
-# The expected violation, the kind of fault, and the wrappers. Each restores the behaviour of 0.5.0.
+# The expected violation, the kind of fault, and the wrappers. Each removes one protection.
 BUGS = {
     "record_is_read_only_from_its_file": (
         "exceeds the budget|the ledger undercounts",
@@ -17,6 +17,11 @@ BUGS = {
             ),
             "learning.privacy.accounts.JobAccount.charge_all_splits": lambda _, account: account,
         },
+    ),
+    "moved_patients_are_read": (
+        "exceeds the budget|the ledger undercounts",
+        "moved_patients",
+        {"learning.privacy.budget.HospitalBudget.get_row_masks": return_constant(None)},
     ),
     "other_ledgers_are_read_only_at_the_start": (
         "exceeds its limit in two federations",

@@ -2,7 +2,7 @@
 
 import mmap
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Final, cast
 
@@ -31,12 +31,21 @@ class IntegrityCheck:
             if array is not None
         ]
 
-    def verify_arrays(self, array_names: Collection[str]) -> bool:
-        """Return whether all files have their length, `array_names` have their checksums, and no damage is known."""
-        for path, name, array, checksum in () if self.damage else self._arrays:
+    def verify_arrays(self, array_names: Collection[str], delay_report: Callable[[], object] = lambda: None) -> bool:
+        """Return whether all files have their length, `array_names` have their checksums, and no damage is known.
+
+        `delay_report` is called before new damage becomes known.
+        """
+        if not self.damage and (damage := self._find_damage(array_names)):
+            delay_report()
+            self.damage = damage
+        return not self.damage
+
+    def _find_damage(self, array_names: Collection[str]) -> str:
+        for path, name, array, checksum in self._arrays:
             # Reading a value beyond the end of the file would kill the process.
             if (size := (mapping := cast(mmap.mmap, array.base)).size()) < len(mapping):
-                self.damage = f"{path} is damaged: it was truncated to {size} bytes; import the data again"
-            elif name in array_names and zlib.crc32(array.ravel().data) != checksum:
-                self.damage = f"{path} is damaged: it does not have checksum={checksum}; import the data again"
-        return not self.damage
+                return f"{path} is damaged: it was truncated to {size} bytes; import the data again"
+            if name in array_names and zlib.crc32(array.ravel().data) != checksum:
+                return f"{path} is damaged: it does not have checksum={checksum}; import the data again"
+        return ""

@@ -59,9 +59,14 @@ class Selection(msgspec.Struct, frozen=True):
     unlisted_sources: UnlistedSources | None = None  # Releases up to 0.5.0 recorded none.
 
 
+def has_labels_from_records(selection: Selection) -> bool:
+    """Return whether a data set's labels are known to be the findings that occur in its records."""
+    return selection.unlisted_sources is not None and selection.unlisted_sources.others == "labels"
+
+
 def may_name_records(selection: Selection) -> bool:
     """Return whether a data set's labels may be the findings that occur in its records, which no text may list."""
-    return selection.unlisted_sources is None or selection.unlisted_sources.others == "labels"
+    return selection.unlisted_sources is None or has_labels_from_records(selection)
 
 
 def expand_views(views: Iterable[str]) -> set[str]:

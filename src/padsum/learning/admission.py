@@ -18,6 +18,7 @@ from padsum.datasets.policy import (
     describe_policy_difference,
     describe_selection_conflict,
     describe_unlisted_source,
+    has_labels_from_records,
     may_name_records,
 )
 from padsum.errors import PadsumError
@@ -31,6 +32,8 @@ from padsum.protocol.operators import get_common_name, verify_operator_signature
 from padsum.protocol.roster import Roster
 
 Trust = tuple[x509.Certificate, Roster]  # The authority's certificate, and the roster that lists revoked keys.
+# Values of `Dataset.importer_version`. It is also empty for a data set that is no import.
+_RELEASES_WITHOUT_ATTRIBUTES = ("", "0.4.0")
 
 
 class JobRefusedError(PadsumError):
@@ -158,6 +161,10 @@ def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
     return {"labels": dataset.label_names}
 
 
+def list_absent_attributes(job: JobSpec, dataset: Dataset) -> list[str]:
+    return [name for name in job.subgroups if name not in dataset.attribute_names]
+
+
 def check_compatibility(
     job: JobSpec, privacy: PrivacySettings, trainers: Collection[str], dataset: Dataset | None, trainer: object | None
 ) -> None:
@@ -187,6 +194,8 @@ def check_compatibility(
                 + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
             )
         own_values |= get_data_fields(job, dataset)
+        if has_labels_from_records(dataset.selection):
+            own_values.pop("labels", None)  # See `align_labels`.
     for name, value in own_values.items():
         if getattr(job, name) != value:
             is_secret = name == "labels" and dataset is not None and may_name_records(dataset.selection)
@@ -198,7 +207,8 @@ def check_compatibility(
         raise JobRefusedError(difference)
     if conflict := describe_selection_conflict(dataset.selection, job.selection, job.labels):
         raise JobRefusedError(conflict)
-    if not set(job.subgroups) <= set(dataset.attribute_names):
+    # A later import has an attribute if any one image has a value, which must decide no refusal.
+    if dataset.importer_version in _RELEASES_WITHOUT_ATTRIBUTES and list_absent_attributes(job, dataset):
         raise JobRefusedError(
             f"job.subgroups needs the {' and '.join(job.subgroups)} of the images, not all of which "
             f"{describe_dataset(job.dataset)} has; import it again, from a table or DICOM files that have them"

@@ -12,11 +12,13 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.clock import get_monotonic_time
 from padsum.datasets.dataset import ARRAY_NAMES, Dataset
 from padsum.datasets.integrity import ARRAY_NAMES_WITHOUT_IMAGES
+from padsum.datasets.label_alignment import align_labels
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.admission import JobVerifier, check_model_format, check_negatives
+from padsum.learning.admission import JobVerifier, check_model_format, check_negatives, list_absent_attributes
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.bounded_statistics import get_split_weight
 from padsum.learning.feature_statistic.layout import CenteringLayout
@@ -26,6 +28,7 @@ from padsum.learning.job import JobSpec
 from padsum.learning.local_work import LocalResult, build_failure_result, compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
+from padsum.learning.plugins.deadline import DeadlineTrainer
 from padsum.learning.plugins.failures import append_signal
 from padsum.learning.plugins.hosting import HostedPlugin
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_model_influence, compute_training_weight
@@ -47,6 +50,8 @@ from padsum.storage import write_durably
 
 # Otherwise coordinators could publish forged rounds until all updates of a list but one have no weight.
 _MIN_STALENESS_WEIGHT = 0.25
+# The data set's check after a call of a fixed duration gets this multiple of the time of the check before it.
+_CHECK_TIME_FACTOR = 2
 
 
 @dataclass(eq=False)
@@ -78,7 +83,7 @@ class Contributor:
     def __init__(self, site: LearningSite) -> None:
         self.site = site
         self.logged_import_ids: tuple[str, ...] = ()  # Those of the last JobAccepted.
-        # Why the last computation gave only noise. Only this site's administrator may see it.
+        # Why the last computation gave only noise, or omitted data. Only this site's administrator may see it.
         self.local_problem = ""
         self._budget = site.budget
         self._verifier = JobVerifier(site.trust)
@@ -158,7 +163,7 @@ class Contributor:
             selection_id,
         )
         problem = f"this hospital sends only noise to job {progress.job.name!r}: {result.error}"
-        self.local_problem = problem if result.error else ""
+        self.local_problem = problem if result.error else self._describe_omitted_data(progress, dataset)
         self._last_contribution = contribution
         return contribution
 
@@ -315,11 +320,17 @@ class Contributor:
         """If class contrasts read no parameter, all training rounds of a job share one computation."""
         cohort_size = self.site.count_cohort(model.job)
         compute = partial(compute_result, hospital_count=cohort_size)
-        if patients is None or dataset is None:
-            compute_values = partial(compute, model, dataset, trainer)
-        else:
-            compute_values = partial(compute_on_selection, compute, model, dataset, trainer, patients)
-        compute_values = partial(self._compute_on_verified_data, compute_values, model.job, dataset)
+        row_masks = self._budget.get_row_masks(model.job_id)
+
+        def compute_on_permitted_rows() -> LocalResult:
+            if dataset is None or not model.job.has_data:
+                return compute(model, dataset, trainer)
+            aligned = dataset if model.job.kind == "count" else align_labels(dataset, model.job.labels)
+            if patients is None and row_masks is None:
+                return compute(model, aligned, trainer)
+            return compute_on_selection(compute, model, aligned, trainer, patients, row_masks)
+
+        compute_values = partial(self._compute_on_verified_data, compute_on_permitted_rows, model.job, dataset, trainer)
         is_fixed = model.job.balances_classes and not compute_model_influence(cohort_size)
         if model.progress.kind != "training" or not is_fixed or model.statistic is None:
             return compute_values()
@@ -330,18 +341,38 @@ class Contributor:
         return self._contrasts[1]
 
     def _compute_on_verified_data(
-        self, compute_values: Callable[[], LocalResult], job: JobSpec, dataset: Dataset | None
+        self, compute_values: Callable[[], LocalResult], job: JobSpec, dataset: Dataset | None, trainer: Plugin | None
     ) -> LocalResult:
-        """A check after the call also finds damage during it. A fixed duration leaves time only before the deadline."""
+        """A check after the call also finds damage during it. It must not show when a fixed duration's call ended."""
         reads_images = job.image_size is not None or job.has_opaque_plugin
         array_names = ARRAY_NAMES if reads_images else ARRAY_NAMES_WITHOUT_IMAGES
+        verify_dataset = partial(self.site.verify_dataset, job, dataset, array_names)
         if self.site.plugins.get_fixed_duration(job):
-            self.site.verify_dataset(job, dataset, array_names)
-            return compute_values()
+            started_at = get_monotonic_time()
+            verify_dataset()
+            if isinstance(trainer, DeadlineTrainer):
+                trainer.reserve_time(_CHECK_TIME_FACTOR * (get_monotonic_time() - started_at))
+                verify_dataset = partial(verify_dataset, trainer.wait_for_finish)
         try:
             return compute_values()
         finally:
-            self.site.verify_dataset(job, dataset, array_names)  # Damage may also be the cause of an exception.
+            verify_dataset()  # Damage may also be the cause of an exception.
+
+    def _describe_omitted_data(self, progress: JobProgress, dataset: Dataset | None) -> str:
+        """A refusal would tell the coordinators what these texts say about single records."""
+        job, texts = progress.job, []
+        if dataset is None or not job.has_data:
+            return ""
+        if row_masks := self._budget.get_row_masks(progress.job_id):
+            texts.append(
+                f"it leaves out {sum(int((~mask).sum()) for mask in row_masks)} images, whose patients it may have "
+                "read in another split or as other patients of an earlier import"
+            )
+        if names := list_absent_attributes(job, dataset):
+            texts.append(f"no image has a value of {names}, so this hospital is in none of those subgroups")
+        if job.kind != "count" and (names := [name for name in dataset.label_names if name not in job.labels]):
+            texts.append(f"it has no label for {names}, so images with those findings are negative for no label")
+        return f"job {job.name!r}: {'; '.join(texts)}" if texts else ""
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
         """Return whether the last contribution may still be encoded, before the one that is being computed."""

@@ -9,7 +9,8 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import MISSING_LABEL, Dataset
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, UNKNOWN_ATTRIBUTE, Dataset
+from padsum.datasets.label_alignment import compute_absent_label
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
@@ -131,8 +132,9 @@ def build_failure_result(model: GlobalModel, error: Exception) -> LocalResult:
 
 def _add_absent_label(examples: Examples, dataset: Dataset) -> Examples:
     """Append the label of a finding that occurs in no record. An import up to 0.5.0 may have had no column for it."""
-    is_read = (examples.labels != MISSING_LABEL).any(axis=1) & (dataset.selection.unlisted_sources is not None)
-    column = np.where(is_read, 0, MISSING_LABEL).astype(np.int8)
+    column = compute_absent_label(examples.labels)
+    if dataset.selection.unlisted_sources is None:
+        column.fill(MISSING_LABEL)
     return replace(examples, labels=np.column_stack([examples.labels, column]))
 
 
@@ -262,10 +264,16 @@ def _compute_final_values(
     values = build_final_values(scores, labels, weights, max_weight, thresholds)
     if progress.kind != "test" or not job.subgroups:
         return values
-    attributes = np.concatenate([cast(NDArray[np.int8], part.attributes) for part in parts])
+    attributes = np.concatenate([_get_attributes(part) for part in parts])
     thresholds = np.array([(item or NO_CALIBRATION).thresholds for item in calibration or [None] * len(job.labels)])
     group_values = build_subgroup_values(job, scores, labels, weights, attributes, max_weight, thresholds)
     return np.concatenate([values * subgroups.PART_SCALE, group_values])
+
+
+def _get_attributes(examples: Examples) -> NDArray[np.int8]:
+    if examples.attributes is None:
+        return np.full((len(examples), len(ATTRIBUTE_NAMES)), UNKNOWN_ATTRIBUTE, np.int8)
+    return examples.attributes
 
 
 def _select_read_splits(model: GlobalModel, dataset: Dataset | None) -> list[Examples]:

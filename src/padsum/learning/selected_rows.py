@@ -17,10 +17,27 @@ Computation = Callable[[GlobalModel, Dataset, Plugin | None], LocalResult]
 
 
 def compute_on_selection(
-    compute: Computation, model: GlobalModel, dataset: Dataset, trainer: Plugin | None, patients: SelectedPatients
+    compute: Computation,
+    model: GlobalModel,
+    dataset: Dataset,
+    trainer: Plugin | None,
+    patients: SelectedPatients | None,
+    row_masks: list[NDArray[np.bool_]] | None = None,
 ) -> LocalResult:
-    """Return the result of `compute` for a data set that has only the selected `patients`. `trainer` is a module."""
-    masks = [patients.match_hashes(cast(Any, examples.patient_hashes)) for examples in dataset.splits.values()]
+    """Return the result of `compute` for only those rows of `dataset` that `patients` and `row_masks` both select.
+
+    None selects all rows. `row_masks` has one mask per split.
+    """
+    splits = list(dataset.splits.values())
+    masks = row_masks or [np.ones(len(examples), bool) for examples in splits]
+    if patients is not None:
+        masks = [
+            mask & patients.match_hashes(cast(Any, item.patient_hashes))
+            for item, mask in zip(splits, masks, strict=True)
+        ]
+    if model.job.has_opaque_plugin:  # It takes no weights, and has a fixed duration.
+        train, validation, test = map(Examples.select_rows, splits, map(np.flatnonzero, masks))
+        return compute(model, replace(dataset, train=train, validation=validation, test=test), trainer)
     selected = _Subset(model, dataset, trainer, masks)
     result = compute(model, selected.dataset, selected.trainer)
     # The time until the site is ready must not count the patients who are left out, so they take their time too, and

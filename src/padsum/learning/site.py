@@ -92,10 +92,16 @@ class LearningSite:
             )
         return dataset
 
-    def verify_dataset(self, job: JobSpec, dataset: Dataset | None, array_names: Collection[str]) -> None:
+    def verify_dataset(
+        self,
+        job: JobSpec,
+        dataset: Dataset | None,
+        array_names: Collection[str],
+        delay_report: Callable[[], object] = lambda: None,
+    ) -> None:
         """Raise JobRefusedError if a file of `dataset` is truncated, or one of `array_names` has changed."""
         for check in self.integrity_checks:
-            if check.dataset is dataset and not check.verify_arrays(array_names):
+            if check.dataset is dataset and not check.verify_arrays(array_names, delay_report):
                 raise JobRefusedError(f"job.dataset={job.dataset!r} is damaged; this hospital's status has the cause")
 
     def set_candidates(self, jobs: Iterable[tuple[int, str, JobSpec]]) -> None:

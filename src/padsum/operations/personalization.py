@@ -3,6 +3,7 @@
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import get_dataset_directories, read_site_settings
 from padsum.datasets.dataset import DataError, Dataset, load_dataset
+from padsum.datasets.label_alignment import align_labels
 from padsum.errors import ConfigError
 from padsum.formatting import replace_control_characters
 from padsum.learning.admission import get_data_fields
@@ -23,7 +24,7 @@ async def personalize_job(config: HospitalConfig, job_reference: str | None) -> 
     model = load_model((await source.get_model(job_number=await find_job_number(source, job_reference))).model)
     if model.job.dataset not in directories:
         raise ConfigError(f"{config.name} has no data set for job.dataset={model.job.dataset!r}")
-    dataset = load_dataset(directories[model.job.dataset])
+    dataset = align_labels(load_dataset(directories[model.job.dataset]), model.job.labels)
     for name, value in get_data_fields(model.job, dataset).items():
         if getattr(model.job, name) != value:
             raise DataError(f"job.{name}={getattr(model.job, name)!r} differs from this hospital's {value!r}")

@@ -111,20 +111,16 @@ def test_training_job_reports_its_groups_inside_its_budget():
     assert "<td>age=65+</td>" in render_page(report).decode()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import has an attribute if any image has a value")
-def test_value_of_one_image_decides_no_refusal_of_subgroups(tmp_path):
-    def is_refused(first_sex):
-        path, sexes = tmp_path / "export.npz", [first_sex] + [""] * 19
-        np.savez(path, embeddings=np.eye(20), labels=np.arange(20) % 2, patient_ids=np.arange(20), sex=sexes)
-        dataset = import_dataset(path, tmp_path / "dataset", "embeddings:test").dataset
-        job = build_job(subgroups=("sex",), backbone=dataset.backbone, feature_count=20, labels=dataset.label_names)
-        try:
-            build_contributor(dataset=dataset).check_job(create_model(job))
-        except JobRefusedError:
-            return True
-        return False
-
-    assert is_refused("F") == is_refused("")
+@pytest.mark.parametrize("first_sex", ["F", ""])
+def test_value_of_one_image_decides_no_refusal_of_subgroups(tmp_path, first_sex):
+    path, sexes = tmp_path / "export.npz", [first_sex] + [""] * 99
+    np.savez(path, embeddings=np.eye(100), labels=np.arange(100) % 2, patient_ids=np.arange(100), sex=sexes)
+    dataset = import_dataset(path, tmp_path / "dataset", "embeddings:test").dataset
+    job = build_job(subgroups=("sex",), backbone=dataset.backbone, feature_count=100, labels=dataset.label_names)
+    contributor = build_contributor(dataset=dataset)
+    contribution = contributor.compute(advance_to(create_model(job), "test"))
+    assert contribution.error is None and contribution.values.any()
+    assert ("no image has a value of ['sex']" in contributor.local_problem) == (not first_sex)
 
 
 def test_hospital_whose_import_lacks_an_attribute_refuses_the_job():

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from padsum.datasets.importer import import_dataset
 from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
+from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model
 from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
@@ -60,19 +62,49 @@ def compute_split_costs(directory, dataset, model, logged_import_ids=(), listed_
     return [build_contributor(directory).ledger.get_job_cost(split, model.progress.job_id) for split in SPLITS]
 
 
+def list_left_out_rows(directory, dataset, model, logged_import_ids=()):
+    """Return the indices in EXAMPLES of the rows of `dataset` that a restarted hospital does not compute on."""
+    with mock.patch("padsum.learning.contributor.compute_result", wraps=compute_result) as compute:
+        assert compute_split_costs(directory, dataset, model, logged_import_ids)[1:] == [0, 0]
+    all_digests, read_digests = (
+        {digest for examples in item.splits.values() for digest in examples.iterate_digests()}
+        for item in (dataset, compute.call_args_list[0].args[1])
+    )
+    return [index for index, digest in enumerate(EXAMPLES.iterate_digests()) if digest in all_digests - read_digests]
+
+
 @pytest.mark.parametrize(
-    "changes",
+    ("changes", "expected_rows"),
     [
-        {"train": range(18), "test": [18, 19, *range(30, 40)]},
-        {"patient_indices": np.arange(60, dtype=np.int32)},
-        {"patient_indices": np.arange(60, dtype=np.int32) // 4},
+        ({"train": range(18), "test": [18, 19, *range(30, 40)]}, [18, 19]),
+        ({"train": range(19), "test": [19, *range(30, 40)]}, [18, 19]),
+        ({"train": range(18), "validation": [*range(20, 30), 40, 41], "test": [18, 19, *range(30, 40)]}, [18, 19]),
+        ({"patient_indices": np.where(np.arange(60) == 3, 99, EXAMPLES.patient_indices)}, [2, 3]),
+        ({"patient_indices": np.maximum(EXAMPLES.patient_indices, 1)}, [0, 1, 2, 3]),
+        ({"patient_indices": np.arange(60, dtype=np.int32)}, list(range(40))),
+        ({"patient_indices": np.arange(60, dtype=np.int32) // 4}, [*range(28), *range(32, 40)]),
     ],
-    ids=["split", "divided patients", "joined patients"],
+    ids=["split", "one image", "beside a new patient", "one divided", "two joined", "all divided", "most joined"],
 )
-def test_job_is_refused_while_a_patient_has_moved(tmp_path, model, changes):
-    with pytest.raises(JobRefusedError, match="another split or patient"):
-        compute_split_costs(tmp_path, select_dataset(**changes), model)
-    assert compute_split_costs(tmp_path, select_dataset(), model)[1:] == [0, 0]
+def test_job_leaves_out_a_patient_while_the_patient_has_moved(tmp_path, model, changes, expected_rows):
+    for _ in range(2):
+        assert list_left_out_rows(tmp_path, select_dataset(**changes), model) == expected_rows
+    assert not list_left_out_rows(tmp_path, select_dataset(), model)
+
+
+def test_moved_patient_whose_images_are_then_replaced_stays_out(tmp_path, model):
+    assert list_left_out_rows(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model) == [18, 19]
+    assert list_left_out_rows(tmp_path, select_dataset(range(18), test=range(30, 42)), model) == [40, 41]
+
+
+def test_import_that_was_read_in_part_is_refused_without_the_record(tmp_path, model):
+    moved = select_dataset(range(18), test=[18, 19, *range(30, 40)])
+    old_record = (path := get_record_path(tmp_path, model.job_id)).read_bytes()
+    assert is_accepted(tmp_path, moved, model)
+    path.write_bytes(old_record)
+    assert list_left_out_rows(tmp_path, moved, model, logged_ids := (FIRST_DATASET.revision, moved.revision))
+    path.unlink()
+    assert not is_accepted(tmp_path, moved, model, logged_ids)
 
 
 def test_new_rows_and_new_patient_numbers_cost_nothing(tmp_path, model):
@@ -90,12 +122,13 @@ def is_accepted(*arguments):
 
 
 @pytest.mark.parametrize("has_ledger", [False, True])
-def test_job_is_refused_while_a_new_patient_may_be_a_removed_one(tmp_path, model, has_ledger):
+def test_job_leaves_out_a_new_patient_who_may_be_a_removed_one(tmp_path, model, has_ledger):
     for _ in range(2):
-        assert not is_accepted(tmp_path, select_dataset(range(18), test=range(30, 42)), model)
+        dataset = select_dataset([*range(18), 42, 43], test=range(30, 42))
+        assert list_left_out_rows(tmp_path, dataset, model) == [40, 41]
         if not has_ledger:
             (tmp_path / LEDGER_NAME).unlink(missing_ok=True)
-    assert is_accepted(tmp_path, FIRST_DATASET, model)
+    assert not list_left_out_rows(tmp_path, select_dataset([*range(20), 42, 43]), model)
 
 
 @pytest.mark.parametrize("record", ["lost", "damaged", "of an earlier job", "of a copy that has sent nothing"])
@@ -125,8 +158,8 @@ def test_running_site_remembers_the_patients_of_a_record_that_is_no_longer_intac
         path.write_bytes(content if record == "old" else content[:-1] + b"\x07")
     for _ in range(2):
         contributor.site.datasets = {"default": select_dataset(test=range(30, 50))}
-        with pytest.raises(JobRefusedError, match="spent twice"):
-            contributor.compute(model)
+        contributor.compute(model)
+        assert contributor.site.budget.get_row_masks(model.job_id)[2].tolist() == [True] * 10 + [False] * 10
     contributor.site.datasets = {"default": select_dataset([*range(20), *range(40, 60)])}
     upload_update(contributor, model)
 
@@ -138,18 +171,10 @@ def test_charges_that_neither_a_record_nor_the_log_traces_count_for_every_split(
     assert costs == [charged_cost] * 3 and charged_cost > 0
 
 
-def test_refusal_does_not_say_how_the_records_have_changed(tmp_path, model):
-    texts = set()
-    for dataset in (select_dataset(range(18), test=range(18, 20)), select_dataset(range(18), test=range(30, 42))):
-        with pytest.raises(JobRefusedError) as error:
-            compute_split_costs(tmp_path, dataset, model)
-        texts.add(str(error.value))
-    assert len(texts) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="the site refuses instead of leaving the patient out")
 def test_one_moved_patient_decides_no_refusal(tmp_path, model):
-    compute_split_costs(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model)
+    contributor = build_contributor(tmp_path, dataset=select_dataset(range(18), test=[18, 19, *range(30, 40)]))
+    upload_update(contributor, model)
+    assert "leaves out 2 images" in contributor.local_problem
 
 
 def test_old_record_accepts_only_logged_imports(tmp_path, model):
@@ -183,13 +208,14 @@ def test_return_to_an_earlier_job_accepts_the_same_rows_under_a_new_revision(tmp
     assert is_accepted(tmp_path, select_dataset(), model, (FIRST_DATASET.revision,))
 
 
-def test_return_to_an_earlier_job_accepts_no_import_that_may_move_its_removed_patients(tmp_path, model):
+def test_return_to_an_earlier_job_reads_no_removed_patient_in_another_split(tmp_path, model):
     reduced = select_dataset(range(18))
     logged_ids = FIRST_DATASET.revision, reduced.revision
     assert is_accepted(tmp_path, reduced, model, logged_ids[:1])
     assert is_accepted(tmp_path, reduced, create_model(build_job()))
     assert is_accepted(tmp_path, reduced, model, logged_ids)
-    assert not is_accepted(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model, logged_ids)
+    moved = select_dataset(range(18), test=[18, 19, *range(30, 40)])
+    assert list_left_out_rows(tmp_path, moved, model, logged_ids) == [18, 19]
 
 
 def test_interleaved_jobs_each_follow_a_new_import_until_they_are_closed(tmp_path, model):
@@ -229,14 +255,17 @@ def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the
         dataset = dataclasses.replace(select_dataset(**changes), split_fractions=fractions and (0.1, 0.1))
         assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     dataset = dataclasses.replace(select_dataset(range(18), test=range(30, 42)), split_fractions=fractions)
-    assert is_accepted(tmp_path, dataset, model) == (fractions == (0.1, 0.1))
+    assert list_left_out_rows(tmp_path, dataset, model) == ([] if fractions == (0.1, 0.1) else [40, 41])
 
 
 def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model):
     dataset = dataclasses.replace(select_dataset(), split_fractions=(0.1, 0.1))
     assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     splits = {name: dataclasses.replace(item, features=item.features + 1) for name, item in dataset.splits.items()}
-    assert not is_accepted(tmp_path, dataclasses.replace(dataset, **splits), model)
+    for _ in range(2):
+        record = PatientRecord(get_record_path(tmp_path, model.job_id), dataclasses.replace(dataset, **splits))
+        assert not any(mask.any() for mask in record.row_masks)
+        record.store_rows()
 
 
 @pytest.mark.parametrize("listed_ids", [(), (0,), (0, 7)])
@@ -256,8 +285,8 @@ def test_only_the_logged_import_is_trusted_for_the_rounds_of_a_former_id(tmp_pat
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_does_not(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
     assert compute_split_costs(tmp_path, dataset, create_model(build_job())) == [0, 0, 0]
-    assert not is_accepted(tmp_path, dataset, model)
-    assert is_accepted(tmp_path, FIRST_DATASET, model)
+    assert list_left_out_rows(tmp_path, dataset, model) == [*range(20), *range(30, 40)]
+    assert not list_left_out_rows(tmp_path, FIRST_DATASET, model)
 
 
 @pytest.mark.parametrize(("prefix", "has_ids"), [("", True), ("train_", True), ("", False)])
@@ -303,5 +332,5 @@ def test_record_detects_that_another_spelling_of_an_id_has_moved_its_patient(
     (first, first_split), (second, second_split) = reversed(imports) if is_reversed else imports
     assert (first_split == second_split) == keeps_split
     PatientRecord(tmp_path / "record", first).store_rows()
-    assert PatientRecord(tmp_path / "record", second).change == ("kept" if keeps_split else "unknown")
+    assert (PatientRecord(tmp_path / "record", second).row_masks is None) == keeps_split
     assert (first.split_fractions == second.split_fractions == (0.3, 0.3)) == keeps_split

@@ -1,5 +1,6 @@
 """An opaque plug-in under privacy: whatever it reads and does, a computation ends within the signed duration."""
 
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Final, TypeVar
@@ -27,11 +28,21 @@ class DeadlineTrainer:
         self.duration_s = duration_s
         self._process = process
         self._executor = ThreadPoolExecutor(1, "plugin")
-        self._deadline = 0.0
+        self._deadline = self._finish_time = 0.0
+        self._is_closed = threading.Event()
 
     def start_round(self, round_number: int) -> None:
-        self._deadline = get_monotonic_time() + _PLUGIN_TIME_SHARE * self.duration_s
+        now = get_monotonic_time()
+        self._deadline, self._finish_time = now + _PLUGIN_TIME_SHARE * self.duration_s, now + self.duration_s
         self._process.start_round(round_number)
+
+    def reserve_time(self, reserved_s: float) -> None:
+        """Leave at least `reserved_s` of this round's duration after the deadline."""
+        self._deadline = min(self._deadline, self._finish_time - reserved_s)
+
+    def wait_for_finish(self) -> None:
+        """Return once this round's duration has passed, or after `close`."""
+        self._is_closed.wait(max(self._finish_time - get_monotonic_time(), 0))
 
     def get_initial_parameters(self) -> FloatArray:
         return self._process.get_initial_parameters()
@@ -43,6 +54,7 @@ class DeadlineTrainer:
         return self._call_process("predict", lambda timeout_s: self._process.predict(parameters, features, timeout_s))
 
     def close(self) -> None:
+        self._is_closed.set()
         self._process.close()
         self._executor.shutdown()
 

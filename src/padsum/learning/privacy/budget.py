@@ -13,7 +13,9 @@ from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
@@ -46,12 +48,6 @@ from padsum.protocol.weights import can_afford_limit
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
 _MAX_STORED_LIMIT: Final = 1e30  # In place of an infinite one.
-
-# These depend on the records, so only the local log has them.
-_CHANGE_TEXTS: Final = {
-    "moved": "gives images another split or patient",
-    "unknown": "has new patients who may be removed ones in another split",
-}
 
 logger = logging.getLogger(__name__)
 
@@ -199,7 +195,7 @@ class HospitalBudget:
             self.ledger.update_account(job_id, lambda account: account.limit_logged_costs(progress.budget))
 
     def bind_patients(self, progress: JobProgress, dataset: Dataset, logged_import_ids: tuple[str, ...]) -> None:
-        """Raise JobRefusedError unless every patient whom this job has read here is known to have kept their split.
+        """Compare `dataset` with the rows that the job has read. Raise JobRefusedError if those are unknown.
 
         `logged_import_ids` name the data sets that it has read according to the log.
         """
@@ -208,9 +204,7 @@ class HospitalBudget:
         job, logged_import_ids = self._jobs[progress.job_id], tuple(map(get_import_revision, logged_import_ids))
         if job.patients is None or job.patients.import_id != dataset.revision:
             job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset, job.patients)
-            if text := _CHANGE_TEXTS.get(job.patients.change):
-                logger.warning("job_id=%s: the import with revision=%s %s", progress.job_id, dataset.revision, text)
-        change, recorded_ids, listed_ids = job.patients.change, set(job.patients.import_ids), set(job.listed_ids)
+        recorded_ids, listed_ids = set(job.patients.import_ids), set(job.listed_ids)
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
         former_ids = listed_ids - {self._hospital_id}
         untraced_hospital_ids = former_ids if recorded_ids else listed_ids
@@ -223,17 +217,24 @@ class HospitalBudget:
                 "run `padsum limits BUNDLE --accept` and restart the hospital; else restore their data set, or await "
                 "the next job"
             )
-        if change != "kept" or not (is_record_complete or is_import_read):
+        # The job may have read only some rows of this import, and the other imports decide which.
+        unrecorded_ids = set(logged_import_ids) - recorded_ids
+        can_repeat_masks = dataset.revision in recorded_ids or unrecorded_ids == {dataset.revision}
+        if not (is_record_complete or (is_import_read and can_repeat_masks)):
             raise JobRefusedError(
-                f"{describe_dataset(progress.job.dataset)} is another import than this job has read, and no record "
-                "rules out that it gives images another split or patient, so their budget could be spent twice; "
-                "restore the earlier data set, or await the next job"
+                f"{describe_dataset(progress.job.dataset)} is not the only import that this job has read, and no "
+                "record rules out that it gives images another split or patient, so their budget could be spent twice; "
+                "restore the earlier data set or the job's patient-splits file, or await the next job"
             )
         if not (recorded_ids or is_import_read) and self.ledger.get_account(progress.job_id).charged_cost:
             # The record is lost, and a round that the log does not have yet may list an upload from another import.
             self.ledger.update_account(progress.job_id, JobAccount.charge_all_splits)
             self.ledger.store_changes()
         job.patients.store_rows()
+
+    def get_row_masks(self, job_id: str) -> list[NDArray[np.bool_]] | None:
+        """Return `PatientRecord.row_masks` of the job's last `bind_patients`. They depend on the records."""
+        return None if (patients := self._jobs[job_id].patients) is None else patients.row_masks
 
     def get_selection_id(self, job_id: str) -> str:
         """Return that of the job's last reservation. It is random, and empty if the job reads every patient."""

@@ -1,11 +1,11 @@
 """Which rows belonged to which patient and split when a job last read them.
 
-Each split has the whole budget, and each patient a sensitivity of 1. Both hold only while no import moves a patient.
+Each split has the whole budget, and each patient a sensitivity of 1. So a job leaves out whom an import has moved.
 A data set need not identify its patients, so a row is recognized by a digest of its features.
 """
 
 from pathlib import Path
-from typing import Final, Literal
+from typing import Final, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -22,12 +22,9 @@ _ROW_TYPE: Final = np.dtype([("digest", "<u8"), ("patient", "<i4"), ("split", "i
 _KEPT_PATIENT: Final = -1
 _REMOVED_PATIENT: Final = -2
 
-# After "unknown", a new patient may be a removed one in another split.
-PatientChange = Literal["kept", "unknown", "moved"]
-
 
 class _StoredPatients(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`rows` also has those that were removed during the job. `split_fractions` have held for all of them.
+    """`rows` are all that the job has read, also removed ones. `split_fractions` have held for all of them.
 
     `import_ids` are the revisions of the data sets that the job has read.
     """
@@ -38,39 +35,58 @@ class _StoredPatients(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     import_ids: tuple[str, ...] = ()
 
 
+class _Comparison(NamedTuple):
+    """The masks select whole patients of the new rows. `unread_rows` are the old ones that are absent or moved.
+
+    A patient `is_moved` if a known row has another split or patient, and `may_be_moved` if the patient is new and
+    another split has lost one.
+    """
+
+    is_moved: NDArray[np.bool_]
+    may_be_moved: NDArray[np.bool_]
+    unread_rows: NDArray[np.void]
+
+
 def get_record_path(data_directory: Path, job_id: str) -> Path:
     return data_directory / f"patient-splits-{job_id}.msgpack"
 
 
 class PatientRecord:
-    """One job's record at `path`, and the `change` from it to `dataset`.
+    """One job's record at `path`, and which rows of `dataset` the job may read.
 
     `earlier` is this process's last object for the job, and takes precedence over the file, which may have been lost or
     replaced since. Without either, `import_ids` is empty. A damaged file counts as none.
+
+    `row_masks` has one mask per split, or is None if the job may read all rows.
     """
 
     def __init__(self, path: Path, dataset: Dataset, earlier: "PatientRecord | None" = None) -> None:
         self._path = path
         self._stored: _StoredPatients | None = (earlier and earlier._stored) or _read_record(path)
         self.import_id = dataset.revision
-        self.change: PatientChange = "kept"
         rows, fractions = _describe_rows(dataset), dataset.split_fractions
-        stored, removed_rows = self._stored or _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions), rows[:0]
+        stored = self._stored or _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions)
+        is_read, unread_rows = np.ones(len(rows), bool), rows[:0]
         if stored.rows != rows.tobytes():
-            old_rows = np.frombuffer(stored.rows, _ROW_TYPE)
-            self.change, removed_rows = _compare_rows(old_rows, rows)
-            if len(removed_rows) and stored.split_fractions != fractions:
+            comparison = _compare_rows(old_rows := np.frombuffer(stored.rows, _ROW_TYPE), rows)
+            is_read, unread_rows = ~comparison.is_moved, comparison.unread_rows
+            if len(unread_rows) and stored.split_fractions != fractions:
                 fractions = None
             # New pseudonyms would move patients too. Known rows that have kept their split rule those out.
-            if self.change == "unknown" and fractions and 2 * len(removed_rows) < len(old_rows):
-                self.change = "kept"
+            has_same_ids = fractions and is_read.all() and 2 * len(unread_rows) < len(old_rows)
+            if not has_same_ids and comparison.may_be_moved.any():
+                is_read, fractions = is_read & ~comparison.may_be_moved, None
+        split_ends = np.cumsum([len(examples) for examples in dataset.splits.values()])
+        self.row_masks = None if is_read.all() else np.split(is_read, split_ends[:-1])
         self.import_ids = stored.import_ids
         import_ids = tuple(dict.fromkeys((*stored.import_ids, dataset.revision)))
-        current = _StoredPatients(FORMAT_VERSION, rows.tobytes() + removed_rows.tobytes(), fractions, import_ids)
+        current = _StoredPatients(
+            FORMAT_VERSION, rows[is_read].tobytes() + unread_rows.tobytes(), fractions, import_ids
+        )
         self._unstored = None if current == stored else current
 
     def store_rows(self) -> None:
-        """Make the data set the one that later imports are compared with. `change` must be "kept"."""
+        """Make the data set the one that later imports are compared with."""
         if self._unstored is not None:
             write_durably(self._path, encode_with_checksum(self._unstored, msgspec.msgpack))
             self.import_ids, self._stored, self._unstored = self._unstored.import_ids, self._unstored, None
@@ -94,25 +110,34 @@ def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
     return np.concatenate(parts)
 
 
-def _compare_rows(old_rows: NDArray[np.void], new_rows: NDArray[np.void]) -> tuple[PatientChange, NDArray[np.void]]:
-    """Return the change, and the rows that `new_rows` lacks."""
+def _compare_rows(old_rows: NDArray[np.void], new_rows: NDArray[np.void]) -> _Comparison:
     old, new = _select_unique_rows(old_rows), _select_unique_rows(new_rows)
     _, old_indices, new_indices = np.intersect1d(old["digest"], new["digest"], True, return_indices=True)
     old, new = old[old_indices], new[new_indices]
     # Each import numbers the patients anew, so the numbers of the common rows need only correspond one to one.
-    old_patients, new_patients = (_get_patients(rows[old["patient"] >= 0]).tolist() for rows in (old, new))
-    pair_count = len(set(zip(old_patients, new_patients, strict=True)))
-    if (old["split"] != new["split"]).any() or not pair_count == len(set(old_patients)) == len(set(new_patients)):
-        return "moved", old_rows[:0]
+    pairs = np.unique(np.stack([_get_patients(rows[old["patient"] >= 0]) for rows in (old, new)]), axis=1)
+    is_regrouped = _is_repeated(pairs[0]) | _is_repeated(pairs[1])
+    moved_patients = np.union1d(pairs[1, is_regrouped], _get_patients(new[old["split"] != new["split"]]))
+    is_moved = np.isin(new_patients := _get_patients(new_rows), moved_patients)
     # A wrapping sum keeps a digest unique within its split.
     old_keys, new_keys = (rows["digest"] + rows["split"].astype(np.uint64) for rows in (old_rows, new_rows))
-    is_removed, is_added = ~np.isin(old_keys, new_keys), ~np.isin(new_keys, old_keys)
-    removed_rows = old_rows[is_removed]
-    is_kept = np.isin(_get_patients(removed_rows), old_patients) | (removed_rows["patient"] == _KEPT_PATIENT)
-    removed_rows["patient"] = np.where(is_kept, _KEPT_PATIENT, _REMOVED_PATIENT)
-    added_splits = set(new_rows["split"][is_added & ~np.isin(_get_patients(new_rows), _get_patients(new))])
-    may_have_moved = any(added_splits - {split} for split in set(removed_rows["split"][~is_kept]))
-    return "unknown" if may_have_moved else "kept", removed_rows
+    is_left_out = np.isin(_get_patients(old_rows), pairs[0, np.isin(pairs[1], moved_patients)])
+    is_unread = is_left_out | ~np.isin(old_keys, new_keys[~is_moved])
+    unread_rows, is_left_out = old_rows[is_unread], is_left_out[is_unread]
+    is_kept = np.isin(old_patients := _get_patients(unread_rows), pairs[0]) | (unread_rows["patient"] == _KEPT_PATIENT)
+    lost_splits = np.unique(unread_rows["split"][~is_kept & ~np.isin(unread_rows["digest"], old["digest"])])
+    is_new = np.isin(new_patients, new_patients[~np.isin(new_keys, old_keys)])
+    is_new &= ~np.isin(new_patients, _get_patients(new))
+    unread_rows["patient"] = np.where(is_kept, _KEPT_PATIENT, _REMOVED_PATIENT)
+    # The rows of a patient who is left out stay grouped, so that the next import is compared with them.
+    offsets = np.unique(old_patients[is_left_out], return_inverse=True)[1]
+    unread_rows["patient"][is_left_out] = new_rows["patient"].max(initial=0) + 1 + offsets
+    return _Comparison(is_moved, is_new & (new_rows["split"][:, None] != lost_splits).any(axis=1), unread_rows)
+
+
+def _is_repeated(values: NDArray[np.int64]) -> NDArray[np.bool_]:
+    _, inverse, counts = np.unique(values, return_inverse=True, return_counts=True)
+    return np.asarray(counts[inverse] > 1)
 
 
 def _get_patients(rows: NDArray[np.void]) -> NDArray[np.int64]:
