@@ -32,7 +32,7 @@ def load_config(network, hospital_id, settings, **key_fields):
     [
         (None, "ok", "each once"),
         ("repeats", "warning", "delivers the key again"),
-        ("drops", "failure", "drops unfetched keys"),
+        ("drops", "warning", "drops unfetched keys"),
         ("differs", "failure", "different keys"),
         ("loses", "failure", "dec_keys returned status=400"),
     ],

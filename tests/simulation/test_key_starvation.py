@@ -2,12 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from padsum.hospital.jobs import HospitalJobs
 from tests.simulation.devices import DeviceService
 from tests.simulation.sized_jobs import SizedJobsSimulation
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
 class DroppingDevices(DeviceService):
@@ -59,14 +56,12 @@ def test_paced_job_that_too_many_sites_refuse_reserves_no_key(monkeypatch):
     SizedJobsSimulation(hospital_count=12, link_bytes_per_s=100, key_lifetime_s=60, timeout_s=3).run(run_jobs)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a site draws again before its peer has fetched")
 def test_paced_job_saves_rounds_on_devices_that_drop_unfetched_keys():
     def run_jobs(simulation):
         simulation.start_job("a", value_count=6, interval_s=8)
         simulation.timeline.run_until(simulation.timeline.now + 4 * 8)
         assert simulation.devices.expiry_times
-        with mark_known_issue():
-            assert simulation.count_rounds("a") >= 2
+        assert simulation.count_rounds("a") >= 2
 
     simulation = SizedJobsSimulation(hospital_count=10, link_bytes_per_s=1, key_lifetime_s=900, timeout_s=6)
     simulation.devices = DroppingDevices(simulation, rate_bytes_per_s=400)

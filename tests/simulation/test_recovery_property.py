@@ -9,6 +9,7 @@ from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
 from tests.simulation.test_sequences import run_until
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 8
@@ -116,8 +117,9 @@ def test_devices_that_hold_no_key_for_the_peer_stall_the_rounds_and_are_reported
     assert any("dec_keys returned status=400" in detail for detail in problem_details)
 
 
-def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monkeypatch, problem_details):
-    """Such a device breaks the requirement "Held keys". That delays the rounds, and breaks no other promise."""
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a site's links and its peers' do not take turns")
+def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round(monkeypatch, problem_details):
+    """Such a device delays the rounds, is reported, and breaks no other promise."""
     serve_call = DeviceService.serve_call
 
     def drop_unfetched_keys(self, machine, peer_id, call, request):
@@ -140,10 +142,11 @@ def test_devices_that_drop_unfetched_keys_delay_the_rounds_and_are_reported(monk
 
     monkeypatch.setattr(simulation, "_wait_for_progress", lambda: simulation.build_result(0.0))
     result = simulation.run(lambda _: run_until(simulation, has_ended, 61.0))
-    # A copy survives only if it is fetched before the next draw at either end.
-    assert result.counts["saved_rounds"] < 60.0 / simulation.settings.interval_s / 2
     assert any(reason.startswith("key shortage") for reason in wait_reasons)
     assert any("dec_keys returned status=400" in detail for detail in problem_details)
+    # A copy survives only if it is fetched before the next draw at either end.
+    with mark_known_issue():
+        assert result.counts["saved_rounds"] >= 60.0 // simulation.settings.interval_s
 
 
 # Below that size, spares and skips cost no key, so the tiny model's rounds would survive a stall of real ones.

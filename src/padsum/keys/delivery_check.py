@@ -92,15 +92,19 @@ async def fetch_test_keys(config: HospitalConfig, test: KeyTest) -> tuple[Severi
                 f"{name}: the test keys cannot be fetched ({causes}). Check the SAE IDs of both ends. A code works "
                 "once, and only while the device holds its keys"
             )
-        if not digests[0]:
-            return "failure", f"{name}: the device drops unfetched keys at the next enc_keys call, and must hold them"
-        if digests != [digest for _, digest in test.keys]:
+        if any(digest not in (b"", expected) for digest, (_, expected) in zip(digests, test.keys, strict=True)):
             return "failure", f"{name}: the two ends get different keys under one ID"
         if await api.detect_repeated_fetch(peer_id, test.keys[1][0], status):
             return "warning", (
                 f"{name}: a second dec_keys call delivers the key again, so the hospital refuses this device for "
                 f"lifetime_s={device.lifetime_s:g} after each start"
             )
+    if not digests[0]:
+        return "warning", (
+            f"{name}: the device drops unfetched keys at the next enc_keys call, so this link carries at most "
+            f"max_key_per_request={status.max_key_per_request} keys about twice per second, and none if calls on "
+            "other links drop them too"
+        )
     return "ok", f"{name}: dec_keys delivers the keys of two enc_keys calls, each once"
 
 

@@ -74,6 +74,10 @@ class DevicePeer:
         has_backlog = self.link.received_offers or self.backlog_started_at is not None or self.timer.has_small_store
         return bool(has_backlog) or self.timer.is_filling(now)
 
+    def has_serial_backlog(self, now: float) -> bool:
+        """Return whether the next `enc_keys` call waits only for the receipt of the previous one."""
+        return self.backlog_started_at is not None and self.link.drop_detector.is_serial(now)
+
     def get_overhead_bytes(self, pad_bytes: int) -> int:
         """Return a bound on what a pad takes beside its size: see `get_drawn_bytes`, and the rest of its last key."""
         return self.link.get_drawn_bytes(pad_bytes) - pad_bytes + self.key_bytes

@@ -26,6 +26,7 @@ from padsum.errors import PadsumError
 from padsum.keys.buffer import Block, KeyBuffer, destroy_blocks
 from padsum.keys.etsi import KeyIdText
 from padsum.keys.health import find_pad_failure
+from padsum.keys.held_keys import DropDetector
 from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
 from padsum.masking.pad import Pad
 
@@ -147,6 +148,9 @@ class BufferedLink:
         # Whether key on its way into the stock awaits the next message: an offer, a receipt or its confirmation.
         self.is_message_urgent = False
         self.rate_bytes_per_s = 0.0
+        # The device's limit when the last keys were drawn.
+        self.max_key_per_request = MAX_OFFER_KEY_COUNT
+        self.drop_detector = DropDetector()
         self.needs_grant, self.granted_bytes_per_s = False, math.inf
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
@@ -200,7 +204,7 @@ class BufferedLink:
             self._peer.peer_stream_id == self._stream_id
             and self._peer.is_accepting
             and self._draw_allowed_at <= now < self._heard_at + PEER_TIMEOUT_S
-            and len(self._pending_offers) < MAX_PENDING_OFFER_COUNT
+            and len(self._pending_offers) < (1 if self.drop_detector.is_serial(now) else MAX_PENDING_OFFER_COUNT)
         )
 
     def count_outgoing_bytes(self, min_lifetime_s: float, now: float) -> int:
@@ -432,6 +436,10 @@ class BufferedLink:
         if (pending := self._pending_offers.pop(receipt.first_index, None)) is not None:
             for first_index, end_index in receipt.missing_ranges:
                 self._outgoing.destroy_range(first_index, end_index)
+            indexes = range(pending.offer.first_index, pending.offer.end_index)
+            self.drop_detector.record_receipt(
+                indexes, receipt.missing_ranges, self._next_index, self.max_key_per_request, now
+            )
             if receipt.missing_ranges == [(pending.offer.first_index, pending.offer.end_index)]:
                 self._draw_allowed_at = now + self._backoff_s
                 self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)

@@ -65,6 +65,8 @@ class Refiller:
                 drawn = await self._draw_keys(peer, draw)
             is_drawn = drawn is not None and await self._buffer_keys(peer, drawn)
             self._record_result(peer, draw, is_drawn)
+            if is_drawn and peer.link.drop_detector.is_serial(get_monotonic_time()):
+                return
             if not (draw.has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
                 return
 
@@ -112,14 +114,18 @@ class Refiller:
         now, key_bytes, demand = get_monotonic_time(), peer.key_bytes, peer.demand
         missing_count = int(min(-(-peer.count_missing_bytes(now) // key_bytes), max(peer.allowed_bytes, 0) / key_bytes))
         blind_count = 0 if self._device.drain_pools else peer.hidden_stock.count_keys(status, peer.timer.estimator, now)
-        key_count = min(missing_count, blind_count or status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
+        is_serial = peer.link.drop_detector.is_serial(now)
+        max_count = min(status.max_key_per_request, MAX_OFFER_KEY_COUNT) if is_serial else MAX_OFFER_KEY_COUNT
+        key_count = min(missing_count, blind_count or status.stock_bytes // key_bytes, max_count)
         is_short = key_count < missing_count
         # A full store discards what the link generates, so a pause would lose key.
-        has_backlog = is_short and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
+        has_backlog = is_short and (key_count == max_count or status.is_full)
         self._track_backlog(peer, status, has_backlog, now)
         if not key_count:
             return None
-        if is_shared:
+        if is_serial and has_backlog:
+            is_deferred = False
+        elif is_shared:
             min_bytes = min(MIN_SHARED_DRAW_FRACTION * demand.min_pad_bytes, key_bytes * status.max_key_per_request)
             is_small = status.stock_bytes < min(min_bytes, status.capacity_bytes / 2)
             is_deferred = is_short and is_small and not (blind_count or peer.activity.is_constant)
@@ -158,7 +164,8 @@ class Refiller:
             detail = (
                 f"the device has key, but its requests have not kept up with pad_bytes={peer.demand.target_bytes} for "
                 f"{now - peer.backlog_started_at:.0f} s ({status.describe_limits()}"
-                f"{', status 429' * self._endpoint.is_rate_limited})"
+                f"{', status 429' * self._endpoint.is_rate_limited}"
+                f"{', unfetched keys are dropped at the next call' * peer.link.drop_detector.is_serial(now)})"
             )
             self._problems.report_problem(KeyProblemCause.DEVICE_LIMITS, detail, peer.peer_id, "enc_keys")
 
@@ -172,7 +179,7 @@ class Refiller:
         if not await self._guard.check_call("enc_keys", now, detect_repeat):
             self._admission.apply_refusal(now)
             return None
-        is_shared = self.is_shared(peer)
+        is_shared, peer.link.max_key_per_request = self.is_shared(peer), status.max_key_per_request
         concurrency = MAX_CONNECTIONS // 2 if is_shared else 1
         drawn = await self._api.draw_keys(peer.peer_id, key_count, draw.key_bytes, status, concurrency)
         if drawn is not None:

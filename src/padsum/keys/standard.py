@@ -197,7 +197,7 @@ class StandardSource:
             refill = self._refiller.drain_pool if self._is_drain_due(peer, now) else self._refiller.refill_buffer
             peer.draw_task, peer.refill_started_at = self.endpoint.start_task(refill(peer)), now
         self.polled_peers, self._busy_peers = peers, {peer for peer in peers if peer.is_busy(now)}
-        self.is_filling = any(peer.timer.is_filling(now) for peer in self._busy_peers)
+        self.is_filling = any(peer.timer.is_filling(now) or peer.has_serial_backlog(now) for peer in self._busy_peers)
 
     def start_session(self) -> None:
         now, self._busy_peers = get_monotonic_time(), set(self._peers.values())
@@ -239,7 +239,9 @@ class StandardSource:
 
     def _is_refill_due(self, peer: DevicePeer, now: float) -> bool:
         timer = peer.timer
-        if not timer.is_due(int(PAD_MARGIN_FACTOR * peer.demand.min_pad_bytes), now) or is_task_running(peer.draw_task):
+        has_next_call = peer.has_serial_backlog(now) and peer.link.can_offer(now) and not peer.has_failed_draw
+        is_due = has_next_call or timer.is_due(int(PAD_MARGIN_FACTOR * peer.demand.min_pad_bytes), now)
+        if not is_due or is_task_running(peer.draw_task):
             return False
         if peer.status is None or timer.is_status_old(now) or self._is_drain_due(peer, now):
             return True
