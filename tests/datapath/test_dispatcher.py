@@ -124,7 +124,7 @@ def test_snapshot_crosses_the_link_once_and_all_hospitals_share_its_parts(relay)
     for hospital_id in range(HOSPITAL_COUNT):
         relay.dispatcher.send_message([hospital_id], SNAPSHOT, "0")
     assert sum(map(len, relay.link_frames)) < 1.01 * len(MODEL)
-    assert max(map(len, relay.link_frames)) <= 2**17
+    assert max(map(len, relay.link_frames)) <= 2**17 + 256
     assert len({id(frame) for frames in inboxes for frame in frames[:-1]}) == 6
     assert all(receive_frames(BlobInbox(lambda _: False), frames).model == MODEL for frames in inboxes)
 

@@ -9,12 +9,12 @@ import pytest
 
 from padsum.aggregator import links, service
 from padsum.aggregator.service import AggregatorService
-from padsum.datapath import messages
-from padsum.datapath.aggregator import MAX_QUEUED_FRAME_COUNT, Aggregator
-from padsum.datapath.blobs import PART_BYTES
+from padsum.datapath import aggregator, messages
+from padsum.datapath.aggregator import LOST_MESSAGE_AVOIDANCE_S, MAX_QUEUED_FRAME_COUNT, Aggregator
+from padsum.datapath.blobs import PART_BYTES, split_blob
 from padsum.datapath.dispatcher import AggregatorLink, Dispatcher
 from padsum.hospital.uplink import Uplink
-from padsum.protocol.leader.effects import Send
+from padsum.protocol.leader.effects import PauseJob, Send
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import (
     Beacon,
@@ -32,10 +32,12 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.round_messages import Response, Upload
 from padsum.transport import connection as connection_module
+from padsum.transport import framing
 from padsum.transport.connection import Connection
 from padsum.transport.framing import FrameParser
 from padsum.transport.records import CHUNK_BYTES
 from tests.protocol.scripting import Script
+from tests.support.waiting import wait_until_async
 
 MODEL_BYTES = 10 * PART_BYTES
 SMALL_MESSAGE = JobRemoved("b")
@@ -221,12 +223,12 @@ async def test_responses_wait_for_a_slow_link_and_delay_no_other_message(path, m
     assert sorted(item.message.round_id for item in responses) == list(range(1, response_count + 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload that is forwarded whole is urgent")
-async def test_upload_that_an_aggregator_forwards_whole_delays_no_other_message(path):
+@pytest.mark.parametrize("size_bytes", [CHUNK_BYTES // 2, MODEL_BYTES])
+async def test_upload_that_an_aggregator_forwards_whole_delays_no_other_message(path, size_bytes):
     path.link.send(messages.Configure(2 * MODEL_BYTES, 0.25, adds_uploads=False))
     await run_ready_tasks()
     path.to_leader.pause_writing()
-    path.hospital.send(build_upload(1, bytes(MODEL_BYTES)))
+    path.hospital.send(build_upload(1, bytes(size_bytes)))
     path.hospital.send(Heartbeat(is_receiving=True))
     await run_ready_tasks()
     await asyncio.sleep(0.01)  # The batch interval.
@@ -274,30 +276,81 @@ async def test_uploads_of_many_jobs_may_exceed_the_limit_on_unsent_bytes(sender,
     assert sorted(await sender.read_round_ids()) == list(range(1, 7))
 
 
+def exhaust_memory(monkeypatch, step):
+    if step == "receive":
+        monkeypatch.setattr(framing, "io", Mock(**{"BytesIO.return_value.write.side_effect": [None, MemoryError]}))
+    else:
+        target = (aggregator, "decode_hospital_message") if step == "decode" else (links.RemoteLink, "relay")
+        monkeypatch.setattr(*target, Mock(side_effect=MemoryError))
+
+
 @pytest.mark.usefixtures("job_boundaries")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload is dropped, and counts as a dropout")
-async def test_leader_or_hospital_learns_of_an_upload_that_there_is_no_memory_to_decode(path, monkeypatch):
-    path.link.send(messages.Configure(2 * service.LARGE_FRAME_BYTES, 0.25, adds_uploads=False))
+@pytest.mark.parametrize("step", ["receive", "decode", "encode"])
+@pytest.mark.parametrize(("is_upload", "round_id"), [(True, 1), (True, 2**40), (False, 300)])
+async def test_aggregator_without_memory_for_a_message_declines_its_round_and_is_avoided(
+    path, monkeypatch, step, is_upload, round_id
+):
+    path.link.send(messages.Configure(2 * MODEL_BYTES, 0.25, adds_uploads=False))
     await run_ready_tasks()
-    notice_count, upload = len(path.notices), build_upload(1, bytes(service.LARGE_FRAME_BYTES))
-    monkeypatch.setattr("padsum.datapath.aggregator.decode_hospital_message", decode := Mock(side_effect=MemoryError))
+    path.notices.clear()
+    message = (build_upload if is_upload else Response)(round_id, bytes(MODEL_BYTES))
+    with monkeypatch.context() as patch:
+        exhaust_memory(patch, step)
+        path.hospital.send(message)
+        await wait_until_async(lambda: path.notices)
+    path.hospital.send(message)
+    await wait_until_async(lambda: len(path.notices) == 2)
+    decline, repetition = (notice.message for notice in path.notices)
+    assert (decline.round_id, decline.is_holding, repetition) == (round_id, is_upload, message)
+    assert "its aggregator" in decline.reason and "MemoryError" in decline.reason
+    assert not any(path.aggregator._attachment.relayed_bytes.values())
+    for elapsed_s, is_avoided in ((0.0, True), (LOST_MESSAGE_AVOIDANCE_S, False)):
+        path.aggregator.handle_tick(elapsed_s, 0.0)
+        path.notices.clear()
+        path.link.send(messages.LinkState(path.leader.term, False, 0.0))
+        await wait_until_async(lambda: any(isinstance(item, messages.Presence) for item in path.notices))
+        assert next(item for item in path.notices if isinstance(item, messages.Presence)).is_degraded == is_avoided
+
+
+@pytest.mark.usefixtures("job_boundaries")
+@pytest.mark.parametrize("step", ["receive", "decode"])
+async def test_leader_without_memory_for_an_upload_pauses_its_job_and_keeps_the_connection(path, monkeypatch, step):
+    script = Script()
+    script.delay_messages(Upload, [0])
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    upload = msgspec.structs.replace(script.get_in_transit(0, Upload)[0], payload=bytes(2 * CHUNK_BYTES))
+    path.link.send(messages.Configure(MODEL_BYTES, 0.25, adds_uploads=False))
+    await run_ready_tasks()
+    path.notices.clear()
+    monkeypatch.setattr(links.RemoteLink, "is_local", True)
+    exhaust_memory(monkeypatch, step)
     path.hospital.send(upload)
-    async with asyncio.timeout(30):
-        while not decode.called:
-            await asyncio.sleep(0.01)
+    await wait_until_async(lambda: path.notices)
+    path.dispatcher._leader = script.leader
+    path.dispatcher.handle_notice(path._peer, path.notices[0], script.now)
+    assert any(isinstance(effect, PauseJob) for effect in script.leader.poll(script.now))
+    assert path.hospital.connection.close_reason is None
+
+
+@pytest.mark.usefixtures("job_boundaries")
+async def test_connection_ends_without_memory_for_a_message_that_its_session_cannot_lack(path, monkeypatch):
+    exhaust_memory(monkeypatch, "decode")
+    path.hospital.send(Heartbeat(is_receiving=True))
     await run_ready_tasks()
-    assert path.notices[notice_count:] or path.hospital.connection.close_reason
+    assert "MemoryError" in path.hospital.connection.close_reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffers have the same size on a line of any rate")
-async def test_small_message_on_a_stalled_line_follows_little_of_another_jobs_data():
+@pytest.mark.parametrize("is_blob", [False, True])
+async def test_small_message_on_a_stalled_line_follows_little_of_another_jobs_data(is_blob):
     def buffer_data(data):
         buffered.extend(data)
         if len(buffered) > connection._transport.set_write_buffer_limits.call_args.args[0]:
             connection.pause_writing()
 
     buffered, connection = bytearray(), open_connection("hospital-0", buffer_data)
-    connection.send(bytes(MODEL_BYTES), stream="large")
+    data = bytes(MODEL_BYTES)
+    for frame in [item.frame for item in split_blob(b"digest", data, PART_BYTES).frames] if is_blob else [data]:
+        connection.send(frame, stream="large")
     await run_ready_tasks()
     connection.send(b"small message", stream="small")
     for _ in range(4):

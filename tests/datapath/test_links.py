@@ -6,6 +6,7 @@ from padsum.aggregator.links import open_coordinator_end
 from padsum.datapath.blobs import PART_BYTES, split_blob
 from padsum.datapath.messages import Command, Deliver, LinkState
 from padsum.protocol.messages import BlobPart
+from padsum.transport.framing import FrameParser
 from tests.transport.test_connection import open_connection
 
 
@@ -23,6 +24,8 @@ async def test_blob_on_a_congested_link_delays_only_its_own_job_and_a_change_of_
     connection.resume_writing()
 
     decode = msgspec.msgpack.Decoder(list[Command] | BlobPart).decode
-    frames = [decode(call.args[0][1]) for call in transport.writelines.call_args_list]
-    assert (frames[0], frames[3]) == ([heartbeat], [small])
+    parser = FrameParser(lambda: 2**30)
+    parser.receive_data(b"".join(part for call in transport.writelines.call_args_list for part in call.args[0]))
+    frames = list(map(decode, parser.frames))
+    assert frames[:2] == [[heartbeat], [small]]
     assert frames[12:] == [[large], [resignation]]

@@ -17,6 +17,7 @@ from padsum.protocol.hospital.effects import Send, VoidPads
 from padsum.protocol.hospital.machine import Hospital
 from padsum.protocol.messages import Beacon, decode_hospital_message, encode_message
 from padsum.protocol.round_messages import Decline, Manifest, Response, Upload
+from padsum.transport.chunk_size import MIN_CHUNK_BYTES
 from padsum.transport.connection import Connection
 from padsum.transport.framing import FrameParser
 from padsum.transport.records import CHUNK_BYTES, RecordKind, build_record
@@ -59,7 +60,7 @@ class Peer:
         self._framing.receive_data(b"".join(record))
         while self._framing.frames:
             self.messages.append(decode_hospital_message(self._framing.frames.popleft()))
-        if len(record[1]) == CHUNK_BYTES:
+        if len(record[1]) >= MIN_CHUNK_BYTES:
             self.on_write()
 
 

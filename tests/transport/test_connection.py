@@ -143,3 +143,22 @@ async def test_peer_that_never_pauses_the_writer_does_not_block_the_event_loop(f
     for _ in range(4):
         await asyncio.sleep(0)
     assert list(parser.frames) == frames
+
+
+async def test_buffers_follow_the_rate_of_the_line(monkeypatch):
+    def write_record(record):
+        connection.pause_writing()
+        clock.now += len(record[1]) / rate_bytes_per_s
+
+    monkeypatch.setattr("padsum.transport.connection.get_monotonic_time", clock := Mock(side_effect=lambda: clock.now))
+    (connection, transport), clock.now, limits_bytes = open_connection(), 0.0, []
+    transport.writelines.side_effect = write_record
+    for rate_bytes_per_s in (160e3, 1e8, 160e3, 2e6):  # noqa: B007
+        connection.send(bytes(2**21))
+        while connection.has_backlog:
+            await asyncio.sleep(0)
+            connection.resume_writing()
+        connection.resume_writing()
+        clock.now += 100
+        limits_bytes.append(transport.set_write_buffer_limits.call_args.args[0])
+    assert limits_bytes == [2**14, CHUNK_BYTES, 2**14, 2**16]

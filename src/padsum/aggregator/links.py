@@ -38,6 +38,8 @@ def is_link_opening(frame: bytes) -> bool:
 class RemoteLink(Generic[Outgoing, Incoming]):
     """A batch leaves at the end of the event loop's iteration, or `batch_interval_s` after the previous one."""
 
+    is_local = False
+
     def __init__(self, connection: Connection, decoder: msgspec.msgpack.Decoder[Any], is_urgent: bool) -> None:
         self.batch_interval_s = 0.0
         self._connection = connection
@@ -114,6 +116,8 @@ class RemoteLink(Generic[Outgoing, Incoming]):
 
 class LocalLink(Generic[Outgoing, Incoming]):
     """Passes the messages themselves, so the leader's own aggregator costs no encoding and no copy."""
+
+    is_local = True
 
     def __init__(self) -> None:
         self.batch_interval_s = 0.0

@@ -10,7 +10,7 @@ from cryptography import x509
 
 from padsum.aggregator.links import BARRIER_TIMEOUT_S, AggregatorEnd, open_aggregator_end
 from padsum.clock import get_monotonic_time
-from padsum.datapath.aggregator import Aggregator
+from padsum.datapath.aggregator import Aggregator, HospitalConnection
 from padsum.datapath.messages import StartRound
 from padsum.errors import PadsumError
 from padsum.heap import prepare_heap
@@ -20,6 +20,7 @@ from padsum.protocol.operators import compute_key_digest
 from padsum.tasks import run_arithmetic
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
 from padsum.transport.dialer import Dialer
+from padsum.transport.framing import HEAD_BYTES, TruncatedFrame
 from padsum.transport.sessions import get_peer_expiry_times
 from padsum.transport.tls import Address, Identity
 
@@ -29,13 +30,6 @@ DRAIN_TIMEOUT_S = 20.0
 CHECK_INTERVAL_S = 0.05
 
 logger = logging.getLogger(__name__)
-
-
-def _handle_frame_failure(connection: Connection, size_bytes: int, error: Exception) -> None:
-    """A large frame is an upload or a response, whose loss affects one round. A session can lack no other message."""
-    reason = str(report_job_error(error, ""))
-    if size_bytes < LARGE_FRAME_BYTES:
-        connection.abort(reason)
 
 
 class AggregatorService:
@@ -81,6 +75,7 @@ class AggregatorService:
         certificate = connection.get_peer_certificate()
         key_digest = compute_key_digest(x509.load_der_x509_certificate(certificate)) if certificate else b""
         connection.barrier_timeout_s = BARRIER_TIMEOUT_S
+        connection.framing.accepts_truncated_frames = True
         hospital = self.aggregator.add_connection(connection.peer.node_id, connection, expires_at, key_digest)
         try:
             while True:
@@ -93,7 +88,9 @@ class AggregatorService:
                     # Uploads arrive together. Decoding all in one iteration would delay this process's heartbeats.
                     async with self._large_frame_lock:
                         await asyncio.sleep(0.001)
-                with JobBoundary(partial(_handle_frame_failure, connection, len(frame))):
+                with JobBoundary(partial(self._handle_frame_failure, hospital, frame[:HEAD_BYTES])):
+                    if isinstance(frame, TruncatedFrame):
+                        raise MemoryError(f"cannot receive a frame of {connection.peer}")
                     self.aggregator.handle_frame(hospital, frame)
                 self._schedule_calculations()
                 del frame
@@ -119,6 +116,9 @@ class AggregatorService:
         finally:
             link.abort("the link has ended")
             self.aggregator.remove_uplink(uplink)
+
+    def _handle_frame_failure(self, hospital: HospitalConnection, head: bytes, error: Exception) -> None:
+        self.aggregator.handle_lost_frame(hospital, head, str(report_job_error(error, "")))
 
     def _schedule_calculations(self) -> None:
         while self.aggregator.calculations:

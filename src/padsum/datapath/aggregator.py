@@ -5,6 +5,7 @@ blobs. Its connections outlive a change of leader. It keeps nothing that a resta
 """
 
 import itertools
+import re
 from collections import Counter
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from datetime import datetime
 from functools import partial
 from typing import Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from padsum.datapath import messages
@@ -36,7 +38,7 @@ from padsum.protocol.messages import (
     encode_message,
 )
 from padsum.protocol.roster import SignedRoster
-from padsum.protocol.round_messages import Upload, truncate_text
+from padsum.protocol.round_messages import Decline, Upload, truncate_text
 
 IDLE_TICK_S = 0.25
 SESSION_BEACON_INTERVAL_S = ROUTE_TIMEOUT_S / 3
@@ -46,7 +48,9 @@ MAX_REFUSAL_COUNT = 16
 # While an upload is being added, its job's later messages may take this many times the frame limit.
 # So may a hospital's large messages that wait for the link to the leader.
 MAX_QUEUED_FRAME_COUNT = 4
-LARGE_MESSAGE_BYTES = 2**17
+LARGE_MESSAGE_BYTES = 2**14
+# After it has lost an upload or a response, an aggregator counts as degraded for this long.
+LOST_MESSAGE_AVOIDANCE_S = 60.0
 # A hospital probes each of its connections every 5 s. The leader decides when a session has timed out.
 PRESENCE_TIMEOUT_S = 12.0
 # A hospital whose connections keep breaking opens the next one within this time.
@@ -59,6 +63,12 @@ MAX_ROSTER_BYTES_PER_HOSPITAL = 640
 # The more sessions an aggregator has, the longer it collects their messages for one frame to the leader.
 BATCH_INTERVAL_S_PER_SESSION = 1e-4
 MAX_BATCH_INTERVAL_S = 0.01
+# The start of an Upload or a Response in MessagePack: a small map, the tag and an unsigned round ID.
+_MASKED_HEAD_PATTERN = re.compile(
+    rb"[\x80-\x8f]\xa4type(?:(?P<upload>\xa6Upload)|\xa8Response)\xa8round_id"
+    rb"(?P<round_id>[\x00-\x7f]|\xcc.|\xcd.{2}|\xce.{4}|\xcf.{8})",
+    re.DOTALL,
+)
 
 
 class HospitalChannel(Protocol):
@@ -160,6 +170,7 @@ class Aggregator:
         self._attachment: _Attachment | None = None
         self._upload_limit_bytes = 0
         self._beacon = Beacon(None)
+        self._avoidance_s = 0.0
 
     @property
     def term(self) -> int | None:
@@ -259,6 +270,24 @@ class Aggregator:
                 connection.route_names = message.round_trips_s
             self._relay_message(attachment, connection, message, len(frame))
 
+    def handle_lost_frame(self, connection: HospitalConnection, head: bytes, reason: str) -> None:
+        """`head` starts a frame that this process has failed to receive or handle, as for a lack of memory.
+
+        A session can lack only an upload or a response. The leader's own aggregator then has the job paused. Any other
+        declines the round in the hospital's place, and has the leader move its hospitals elsewhere.
+        """
+        if (match := _MASKED_HEAD_PATTERN.match(head)) is None:
+            connection.channel.abort(reason)
+        elif self._attachment is not None and connection.has_session:
+            link, source = self._attachment.uplink.link, (connection.connection_id, connection.hospital_id)
+            round_id = msgspec.msgpack.decode(match["round_id"])
+            if link.is_local:
+                link.send(messages.MessageLost(*source, round_id, truncate_text(reason)))
+            else:
+                self._avoidance_s = LOST_MESSAGE_AVOIDANCE_S
+                reason = truncate_text(f"its aggregator has lost its message: {reason}")
+                link.send(messages.Received(*source, Decline(round_id, reason, is_holding=bool(match["upload"]))))
+
     def add_uplink(self, coordinator_id: int, link: Link[messages.Notice]) -> Uplink:
         self.uplinks.append(uplink := Uplink(coordinator_id, link))
         link.send(messages.LinkOpened(self._get_roster().roster.version))
@@ -280,7 +309,8 @@ class Aggregator:
             present_ids = self.get_present_ids(uplink.coordinator_id)
             changed_ids = None if present_ids == uplink.reported_ids else present_ids
             uplink.reported_ids = present_ids
-            uplink.link.send(messages.Presence(command.sent_at, changed_ids, self.is_draining, self.is_degraded))
+            is_degraded = self.is_degraded or self._avoidance_s > 0
+            uplink.link.send(messages.Presence(command.sent_at, changed_ids, self.is_draining, is_degraded))
             self._follow_leader()
         elif isinstance(command, messages.UpdateRoster):
             self._adopt_roster(command.signed_roster)
@@ -293,6 +323,7 @@ class Aggregator:
             timeout_s = get_silence_timeout(max(LINK_TIMEOUT_S, uplink.stall_timeout_s), self.max_upload_bytes)
             if uplink.meter.measure_silence(uplink.link.received_bytes, tick_s) >= timeout_s:
                 uplink.link.abort(f"no byte in {timeout_s:.3g} s")
+        self._avoidance_s = max(self._avoidance_s - tick_s, 0.0)
         self.dial_ages_s = {key: age_s + tick_s for key, age_s in self.dial_ages_s.items() if age_s < REDIAL_TIMEOUT_S}
         self._update_beacon()
         roster, frame, traffic, session_count = (
@@ -486,5 +517,6 @@ def _send_to_leader(attachment: _Attachment, notice: messages.Received, size_byt
         attachment.uplink.link.send(notice, size_bytes)
         return
     sizes_bytes = {notice.hospital_id: size_bytes}
-    attachment.relayed_bytes.update(sizes_bytes)
     attachment.uplink.link.relay(notice, partial(attachment.relayed_bytes.subtract, sizes_bytes))
+    # Only now, because a message that there is no memory to encode is never subtracted.
+    attachment.relayed_bytes.update(sizes_bytes)

@@ -35,8 +35,8 @@ from padsum.protocol.messages import (
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.signing import compute_digest
 
-# With its header, a part fits one record of the framing.
-PART_BYTES = 2**17 - 256
+# With its header, a part exceeds the framing's largest single record, so that a slow line cuts it into small chunks.
+PART_BYTES = 2**17
 # The cache holds this much besides twice its largest blob, which covers the steps that returning hospitals lack.
 CACHE_BYTES = 2**20
 CACHE_TIMEOUT_S = 30.0

@@ -22,6 +22,7 @@ from padsum.datapath.silence import SilenceMeter
 from padsum.datapath.status import AggregatorStatus
 from padsum.masking.task import MIN_THREADED_VALUE_COUNT
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.job_errors import JobError
 from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.leader.rounds import LeaderRound
@@ -178,6 +179,9 @@ class Dispatcher:
                 return
             case messages.ConnectionClosed(_, hospital_id):
                 self._end_session(hospital_id, now)
+            case messages.MessageLost(_, _, round_id, reason) if round_id in self._leader.rounds:
+                with self._leader.get_boundary(self._leader.rounds[round_id].plan.job_id):
+                    raise JobError(reason)
             case messages.UploadAdded(_, hospital_id, upload):
                 self._handle_message(hospital_id, upload, now, attachment.aggregator_id)
             case messages.Received(_, hospital_id, message):

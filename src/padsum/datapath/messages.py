@@ -149,6 +149,15 @@ class UploadAdded(_Message, frozen=True):
     upload: Upload
 
 
+class MessageLost(_Message, frozen=True):
+    """The leader's own aggregator has failed to receive an upload or response. This crosses no connection."""
+
+    connection_id: int
+    hospital_id: HospitalId
+    round_id: int
+    reason: Text
+
+
 class ConnectionClosed(_Message, frozen=True):
     connection_id: int
     hospital_id: HospitalId
@@ -179,7 +188,7 @@ class BlobFrame(NamedTuple):
 SessionCommand = Configure | Deliver | SendBlob | DropBlob | Refuse | EndConnection | Release
 RoundCommand = StartRound | GetPartialSum | EndRound
 Command = LinkState | UpdateRoster | SessionCommand | RoundCommand
-SessionNotice = SessionRequested | Received | UploadAdded | ConnectionClosed | PartialSum | Traffic
+SessionNotice = SessionRequested | Received | UploadAdded | MessageLost | ConnectionClosed | PartialSum | Traffic
 Notice = LinkOpened | NewerRoster | Presence | Attach | SessionNotice
 
 Outgoing = TypeVar("Outgoing", contravariant=True)
@@ -197,7 +206,7 @@ def get_stream(message: object) -> str | None:
             return message.job_id
         case StartRound(plan):
             return plan.job_id
-        case PartialSum(round_id) | Received(message=Response(round_id=round_id)):
+        case PartialSum(round_id) | Received(message=Upload(round_id=round_id) | Response(round_id=round_id)):
             return str(round_id)
         case Refuse() | EndConnection() | LinkState(is_repeated=True):
             return ""
@@ -208,6 +217,8 @@ class Link(Protocol[Outgoing]):
     """One end of a link. It collects messages for up to `batch_interval_s`, and sends them as one frame."""
 
     batch_interval_s: float
+    # Whether both ends are in one process.
+    is_local: bool
 
     @property
     def received_bytes(self) -> int: ...

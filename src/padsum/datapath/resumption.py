@@ -71,7 +71,11 @@ class MessageAssembler:
         if (frame := receiver.pop_complete_blob(part.digest)) is None:
             return None
         del self._received_at[hospital_id]
-        if not isinstance(message := decode_hospital_message(frame), Upload | Response):
+        try:
+            message = decode_hospital_message(frame)
+        except MemoryError:
+            raise ProtocolError(f"no memory to decode a message of size_bytes={len(frame)}") from None
+        if not isinstance(message, Upload | Response):
             raise ProtocolError(f"a message of type={type(message).__name__} was sent in parts")
         return message
 

@@ -8,12 +8,14 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import Protocol, cast
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.system_errors import describe_error
 from padsum.transport.candidates import dial_candidates
+from padsum.transport.chunk_size import ChunkSizer
 from padsum.transport.framing import FrameParser, FramingError
 from padsum.transport.proxy import find_proxy, open_tunnel
-from padsum.transport.records import CHUNK_BYTES, HEADER, Record, RecordKind, build_record
+from padsum.transport.records import CHUNK_BYTES, HEADER, Record, RecordKind, build_record, parse_header
 from padsum.transport.resolver import resolve_address
 from padsum.transport.send_queue import SendCheck, SendQueue
 from padsum.transport.sessions import record_peer_protocol_version
@@ -94,7 +96,8 @@ class Connection(asyncio.Protocol):
         self._readable = asyncio.Event()
         self._writable = asyncio.Event()
         self._is_reading_paused = False
-        self._is_writing_paused = False
+        self._writing_paused_at: float | None = None
+        self._sizer = ChunkSizer()
         self._burst_bytes = 0
         self._max_message_bytes = 0
         # By job ID, the largest message since the queue was last empty, and the sum of those.
@@ -118,7 +121,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def _can_write(self) -> bool:
-        return not self._is_writing_paused and self._burst_bytes < MAX_BURST_BYTES
+        return self._writing_paused_at is None and self._burst_bytes < MAX_BURST_BYTES
 
     def get_peer_certificate(self) -> bytes:
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
@@ -197,11 +200,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(CHUNK_BYTES)
-        # An urgent frame cannot overtake the bytes in the kernel's send buffer, which otherwise grows to megabytes.
-        if hasattr(tcp_socket := transport.get_extra_info("socket"), "setsockopt"):
-            with contextlib.suppress(OSError):
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
+        self._resize_buffers()
+        tcp_socket = transport.get_extra_info("socket")
         if isinstance(ssl_object := transport.get_extra_info("ssl_object"), ssl.SSLObject):
             self._peer_certificate, self._tls_socket = ssl_object.getpeercert(True) or b"", tcp_socket
         try:
@@ -216,10 +216,13 @@ class Connection(asyncio.Protocol):
         self._set_closed(f"connection lost: {describe_error(exc)}" if exc else "closed by the peer")
 
     def pause_writing(self) -> None:
-        self._is_writing_paused = True
+        if self._writing_paused_at is None:
+            self._writing_paused_at = get_monotonic_time()
 
     def resume_writing(self) -> None:
-        self._is_writing_paused = False
+        if self._writing_paused_at is not None:
+            self._sizer.record_pause(get_monotonic_time() - self._writing_paused_at)
+        self._writing_paused_at = None
         self._write_records()
 
     def data_received(self, data: bytes) -> None:
@@ -241,12 +244,25 @@ class Connection(asyncio.Protocol):
 
     def _write_records(self, *, ignores_pause: bool = False) -> None:
         while (ignores_pause or self._can_write) and not self._transport.is_closing():
+            if self._queue.chunk_bytes != self._sizer.chunk_bytes:
+                self._resize_buffers()  # This may pause or resume the writer.
+                continue
             if (record := self._queue.pop_record()) is None:
                 self._job_message_bytes.clear()
                 self._total_message_bytes = 0
                 break
             self._write_record(record)
+            if parse_header(memoryview(record[0]), 0)[1] == RecordKind.CHUNK:
+                self._sizer.record_chunk(len(record[1]))
         self._handle_progress()
+
+    def _resize_buffers(self) -> None:
+        chunk_bytes = self._queue.chunk_bytes = self._sizer.chunk_bytes
+        # An urgent frame cannot overtake the bytes in the kernel's send buffer, which otherwise grows to megabytes.
+        if hasattr(tcp_socket := self._transport.get_extra_info("socket"), "setsockopt"):
+            with contextlib.suppress(OSError):
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * chunk_bytes)
+        self._transport.set_write_buffer_limits(chunk_bytes)
 
     def _handle_progress(self) -> None:
         if self._queue.unsent_bytes <= HIGH_WATER_BYTES:

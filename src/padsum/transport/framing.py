@@ -16,15 +16,24 @@ from padsum.transport.records import (
     parse_header,
 )
 
+HEAD_BYTES = 64
+
 
 class FramingError(PadsumError):
     """The peer has sent an invalid record. The message is a predicate whose subject is the peer."""
 
 
-@dataclass(frozen=True)
+class TruncatedFrame(bytes):
+    """At most the first HEAD_BYTES of a frame that there was no memory to assemble."""
+
+
+@dataclass
 class _PartialFrame:
     size_bytes: int
-    prefix: io.BytesIO
+    # None once it has failed to grow.
+    prefix: io.BytesIO | None
+    head: bytes = b""
+    received_bytes: int = 0
 
 
 class FrameParser:
@@ -33,6 +42,8 @@ class FrameParser:
     def __init__(self, get_frame_limit: Callable[[], int]) -> None:
         self.frames: deque[bytes] = deque()
         self.received_bytes = 0
+        # Without this, a frame that there is no memory for is a FramingError.
+        self.accepts_truncated_frames = False
         self._get_frame_limit = get_frame_limit
         self._unparsed = bytearray()
         self._chunk_slot = self._chunk_remainder_bytes = 0
@@ -98,7 +109,7 @@ class FrameParser:
         elif (partial := self._partial_frames.get(slot)) is None:
             is_valid = (kind, size_bytes) == (RecordKind.START, FRAME_SIZE.size) and slot < SLOT_COUNT
         elif kind == RecordKind.CHUNK:
-            is_valid = size_bytes <= partial.size_bytes - partial.prefix.tell()
+            is_valid = size_bytes <= partial.size_bytes - partial.received_bytes
         else:
             is_valid = (kind, size_bytes) == (RecordKind.CANCEL, 0)
         if not is_valid:
@@ -116,7 +127,20 @@ class FrameParser:
 
     def _append_chunk(self, data: memoryview) -> int:
         partial = self._partial_frames[self._chunk_slot]
-        self._chunk_remainder_bytes -= partial.prefix.write(data)
-        if partial.prefix.tell() == partial.size_bytes:
-            self.frames.append(self._partial_frames.pop(self._chunk_slot).prefix.getvalue())
+        self._chunk_remainder_bytes -= len(data)
+        partial.received_bytes += len(data)
+        if len(partial.head) < HEAD_BYTES:
+            partial.head += data[: HEAD_BYTES - len(partial.head)]
+        is_complete, frame = partial.received_bytes == partial.size_bytes, None
+        try:
+            if partial.prefix is not None:
+                partial.prefix.write(data)
+                frame = partial.prefix.getvalue() if is_complete else None
+        except MemoryError:
+            partial.prefix = None
+            if not self.accepts_truncated_frames:
+                raise FramingError(f"sent frame_bytes={partial.size_bytes}, for which there is no memory") from None
+        if is_complete:
+            del self._partial_frames[self._chunk_slot]
+            self.frames.append(frame or TruncatedFrame(partial.head))
         return len(data)

@@ -54,6 +54,8 @@ class SendQueue:
     def __init__(self) -> None:
         # Without the frames that have `on_sent`.
         self.unsent_bytes = 0
+        # The size of a large frame's records, and of a stream's turn. A frame of up to CHUNK_BYTES is never cut.
+        self.chunk_bytes = CHUNK_BYTES
         self._urgent_frames: deque[_QueuedFrame] = deque()
         # Groups of barriers alternate with groups of streams. The first stream of the first group has the turn.
         self._groups: deque[OrderedDict[str | None, _Stream]] = deque()
@@ -107,7 +109,7 @@ class SendQueue:
             record = self._cut_record(stream.select_frames(slots), slots)
             if name != CONTROL_STREAM:
                 self._turn_bytes += CHUNK_BYTES if record is None else HEADER.size + len(record[1])
-                if stream.is_empty or self._turn_bytes >= CHUNK_BYTES:
+                if stream.is_empty or self._turn_bytes >= self.chunk_bytes:
                     self._turn_bytes = 0
                     group.move_to_end(name)
             if stream.is_empty:
@@ -126,7 +128,7 @@ class SendQueue:
         elif end <= CHUNK_BYTES:
             record = build_record(RecordKind.FRAME, 0, frame.data)
         elif frame.slot is not None:
-            end = min(end, frame.offset + CHUNK_BYTES)
+            end = min(end, frame.offset + self.chunk_bytes)
             record = build_record(RecordKind.CHUNK, frame.slot, memoryview(frame.data)[frame.offset : end])
         elif slots.has_slot(end):
             frame.slot = slots.acquire_slot(end)
