@@ -215,8 +215,11 @@ class RoundSaveCommitted(BaseEvent, frozen=True):
 
 
 class RoundAbandonCommitted(BaseEvent, frozen=True):
+    """An unverified log may be an old one. The log that replaces it can then have saved the round."""
+
     round_id: int
     reason: str
+    is_log_verified: bool = True
 
 
 class LinkQuarantined(BaseEvent, frozen=True):

@@ -77,6 +77,9 @@ class MemoryLog:
     def get_storage_problem(self):
         return ""
 
+    def get_unverified_reason(self):
+        return None
+
     async def _pass_gate(self, digest):
         await (self.gates[digest].wait() if digest in self.gates else asyncio.sleep(0))
 

@@ -1,6 +1,6 @@
 """Checks a deployment from one backup and the nodes' exported records. The caller has authenticated both."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,6 +32,8 @@ class Backup:
     last_index: int
     first_round_id: int
     replica_count: int
+    # Returns a log file with the corrections that the hash chain has confirmed.
+    read_segment: Callable[[Path], bytes]
 
 
 class _BackupChecker(SavedRoundChecker):
@@ -78,7 +80,7 @@ def verify_production(backup: Backup, logs: list[NodeLog], findings: Findings) -
     if facts.undated_use_count:
         findings.add_gap("P2", f"{facts.undated_use_count:,} pads were used under a release that recorded no expiry")
     files = LocalFiles(History(), findings)
-    files.replicas[_BACKUP_ID] = replica = read_replica(backup.directory, backup.last_index)
+    files.replicas[_BACKUP_ID] = replica = read_replica(backup.directory, backup.last_index, backup.read_segment)
     replica.saves = {save: index for save, index in replica.saves.items() if save.round_id >= backup.first_round_id}
     if later_count := _keep_audited_rounds(facts, replica, backup.first_round_id):
         findings.add_note(f"{later_count:,} rounds in the records follow the backup, and are checked only per site")

@@ -5,7 +5,7 @@ import hashlib
 import struct
 import sys
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -112,6 +112,8 @@ class Replica:
     cohorts: dict[str, frozenset[int] | None] = field(default_factory=dict)
     # By entry index: the numbers of replicas of which the later entries need a majority.
     replica_counts: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    # The segments that have records after a corrupt frame. Those were not read.
+    damaged_segments: list[str] = field(default_factory=list)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the file is missing or its content has another digest."""
@@ -134,8 +136,14 @@ def _split_frames(data: bytes) -> Iterator[bytes]:
         yield payload
 
 
-def _read_records(path: Path) -> Iterator[tuple[_Record, _Entry]]:
-    payloads = _split_frames(path.read_bytes())
+def _is_damaged(data: bytes, is_last_segment: bool) -> bool:
+    """A crash can tear only the last frame of the last segment. Each record has the key "commit_index" once."""
+    remainder = data[sum(FRAME_HEADER.size + len(payload) for payload in _split_frames(data)) :]
+    return remainder.count(b"commit_index") > 1 if is_last_segment else any(remainder)
+
+
+def _read_records(path: Path, data: bytes) -> Iterator[tuple[_Record, _Entry]]:
+    payloads = _split_frames(data)
     try:
         if header := next(payloads, None):
             version = msgspec.msgpack.decode(header, type=_SegmentHeader).format_version
@@ -152,13 +160,16 @@ def _list_segments(directory: Path) -> list[Path]:
     return sorted(directory.glob("log/[0-9]*.log"))
 
 
-def read_replica(directory: Path, last_index: int | None = None) -> Replica:
+def read_replica(
+    directory: Path, last_index: int | None = None, read_segment: Callable[[Path], bytes] = Path.read_bytes
+) -> Replica:
     """`last_index` is a backup's: the entries up to it are committed, and later ones are left by a failed run."""
     replica = Replica(directory, last_index or 0)
     # The last saved round: of each job at present, and of each model's job when that model was the current one.
     saved_round_ids, model_round_ids = dict[str, int](), {b"": 0}
-    for path in _list_segments(directory):
-        for record, entry in _read_records(path):
+    for path in (paths := _list_segments(directory)):
+        data = read_segment(path)
+        for record, entry in _read_records(path, data):
             if last_index is not None and entry.index > last_index:
                 return replica
             replica.commit_index = max(replica.commit_index, record.commit_index)
@@ -189,6 +200,10 @@ def read_replica(directory: Path, last_index: int | None = None) -> Replica:
             elif body.type == "LogRecovered" and body.is_forced:
                 replica.reissued_round_ids.add(body.round_id_floor)
                 replica.lost_rounds.append(LostRounds(dict(saved_round_ids), 0, body.round_id_floor))
+        if last_index is not None and last_index in replica.entry_checksums:
+            break
+        if _is_damaged(data, path == paths[-1]):
+            replica.damaged_segments.append(path.name)
     return replica
 
 
@@ -205,7 +220,7 @@ def read_released_indexes(directory: Path) -> dict[str, int]:
     blob_names = {path.name for path in directory.glob("blobs/*/*")}
     unknown_names, indexes = set(blob_names), dict[str, int]()
     for path in _list_segments(directory):
-        for _, entry in _read_records(path):
+        for _, entry in _read_records(path, path.read_bytes()):
             body = entry.body
             unknown_names -= {body.aggregate_digest.hex(), body.model_digest.hex()}
             indexes[body.job_id] = entry.index if body.model_digest.hex() in blob_names else indexes.get(body.job_id, 0)

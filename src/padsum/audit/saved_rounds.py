@@ -72,7 +72,8 @@ class SavedRoundChecker:
             if len(round_facts.saves) > 1:
                 sources = " and ".join(round_facts.saves.values())
                 self._findings.add_violation("P3", f"round_id={round_id} was saved with different results: {sources}")
-            if round_facts.saves and round_facts.is_abandoned:
+            # A restored log lacks the masked sums, so its leader abandons the rounds that were closed at the backup.
+            if round_facts.saves and round_facts.is_abandoned and not self._is_given_up(round_id):
                 self._findings.add_violation("P3", f"round_id={round_id} was both saved and abandoned")
             for save in round_facts.saves:
                 self._check_acknowledgements(save)
@@ -101,6 +102,12 @@ class SavedRoundChecker:
             self._findings.add_limit("P5", "audit logs hold no updates; only `padsum bench` records them")
         if pruned_round_id := max(self._pruned_round_ids.values(), default=0):
             self._findings.add_limit("P3", f"the aggregates up to round_id={pruned_round_id} were pruned")
+        for coordinator_id, replica in self._replicas.items():
+            for name in replica.damaged_segments:
+                message = (
+                    f"log/{name} of {self._describe_replica(coordinator_id)} is damaged, and was read only in part"
+                )
+                self._findings.add_limit("P3", message)
         self._report_missing_replicas()
 
     def _report_missing_replicas(self) -> None:
@@ -216,7 +223,7 @@ class SavedRoundChecker:
     def _count_current_replicas(self, round_id: int, witnesses: int, excluded_ids: Collection[int] = ()) -> int:
         """Count the replicas whose files were read after the round. Those in `witnesses` have evidence of the round.
 
-        A live deployment's replicas are read, or were copied, at different times.
+        A live deployment's replicas are read, or were copied, at different times. A damaged log may have the round.
         """
         job_id = self._facts.rounds[round_id].job_id
         return sum(
@@ -224,7 +231,7 @@ class SavedRoundChecker:
             or replica.last_round_ids.get(job_id, 0) > round_id
             or bool(witnesses >> node_id & 1)
             for node_id, replica in self._replicas.items()
-            if node_id not in excluded_ids
+            if node_id not in excluded_ids and (self._history.is_recorded or not replica.damaged_segments)
         )
 
     def _is_repairing(self, coordinator_id: int, save: SavedRound) -> bool:

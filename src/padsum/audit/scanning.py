@@ -137,7 +137,7 @@ class _CoordinatorScanner(_Scanner):
                     message = f"{self._name} saved round_id={event.round_id} after round_id={last_id} of the same job"
                     self._findings.add_violation("P4", message)
                 self._saved_round_ids[event.job_id] = event.round_id
-            case events.RoundAbandonCommitted():
+            case events.RoundAbandonCommitted(is_log_verified=True):
                 rounds[event.round_id].is_abandoned = True
             case events.ReplicaStateChanged():
                 self._facts.last_replica_states[self._node_id] = event.state

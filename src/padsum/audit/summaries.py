@@ -62,6 +62,7 @@ class _Replica(msgspec.Struct):
     pruned_round_ids: dict[str, int]
     cohorts: dict[str, frozenset[int] | None]
     replica_counts: dict[int, tuple[int, ...]] = {}
+    damaged_segments: list[str] = []
 
 
 class _Versioned(msgspec.Struct):

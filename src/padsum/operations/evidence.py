@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from cryptography import x509
@@ -57,8 +58,17 @@ def verify_evidence(
         _check_fingerprint(backup, summary.rosters[-1], exports, expected_fingerprint, findings)
         _describe_evidence(backup, summary, exports, min_wall_time, findings)
         replica_count = len(summary.rosters[0].coordinators)
-        audited = Backup(backup.directory, backup.state.index, summary.first_round_id, replica_count)
+        read_segment = partial(_read_corrected_segment, backup)
+        audited = Backup(backup.directory, backup.state.index, summary.first_round_id, replica_count, read_segment)
         return verify_production(audited, _merge_exports(exports, findings), findings)
+
+
+def _read_corrected_segment(backup: BackupLog, path: Path) -> bytes:
+    """Return the frames that `_summarize_log` has authenticated. A file that is no segment of the log has none."""
+    first_index = int(path.stem) if path.stem.isdecimal() else 0
+    if path != backup.segments.get_path(first_index) or not 0 < first_index <= backup.state.index:
+        return b""
+    return backup.segments.read_corrected_content(first_index)
 
 
 def _list_export_paths(paths: Sequence[Path]) -> list[Path]:

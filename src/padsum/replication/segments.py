@@ -145,6 +145,10 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Return the unverified bytes of a segment. An absent one has none."""
         return read_if_exists(self.get_path(first_index)) or b""
 
+    def read_corrected_content(self, first_index: int) -> bytes:
+        """Return the frames of a segment from which `read_records` reads."""
+        return b"".join(map(_add_frame_header, self._read_payloads(first_index, self.entry_count, Path.read_bytes)))
+
     def read_remainder(self, index: int) -> bytes:
         """Return the bytes that follow the entry `index` in the segments."""
         start, parts = self.get_start(index + 1), []
