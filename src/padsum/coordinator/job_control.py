@@ -62,6 +62,8 @@ class JobControl:
         self._used_numbers: set[int] = set()
         # By job ID, the status that a commit in progress gives to a new, queued or finished job.
         self._pending_statuses: dict[str, JobStatus] = {}
+        # The queued jobs whose last start has failed to load a model. Later jobs pass them.
+        self._unloadable_ids: set[str] = set()
 
     async def run(self) -> None:
         """Start or end queued jobs, pause failing ones, and share statistics, refusals and models, until cancelled."""
@@ -76,8 +78,9 @@ class JobControl:
                 for job_id in self._list_lost_starts():
                     if job_id not in changes:
                         changes[job_id] = tasks.create_task(_retry_change(self._end_lost_start, job_id))
-                if (next_id := self._find_startable_job()) is not None and next_id not in changes:
-                    changes[next_id] = tasks.create_task(_retry_change(self._start_queued_job, next_id))
+                for job_id in self._list_startable_jobs():
+                    if job_id not in changes:
+                        changes[job_id] = tasks.create_task(_retry_change(self._start_queued_job, job_id))
                 for job_id in sorted(list_jobs_with_source(self.term.leader.jobs) - changes.keys()):
                     if self.term.leader.state.get_job(job_id).is_active:
                         changes[job_id] = tasks.create_task(_retry_change(self._share_statistic, job_id))
@@ -197,11 +200,18 @@ class JobControl:
             if self._pending_statuses.get(job_id) == status:
                 del self._pending_statuses[job_id]
 
-    def _find_startable_job(self) -> str | None:
-        job_id = next((key for key, job in self.term.leader.state.jobs.items() if job.status == "queued"), None)
-        if job_id is None or not self._has_free_slot() or not self._is_log_verified():
-            return None
-        return None if self._may_have_run(job_id) or lost_starts.has_lost_change(self.term.leader, job_id) else job_id
+    def _list_startable_jobs(self) -> list[str]:
+        """Return the next queued job, after those before it whose models have failed to load."""
+        queued_ids = [key for key, job in self.term.leader.state.jobs.items() if job.status == "queued"]
+        self._unloadable_ids.intersection_update(queued_ids)
+        job_ids: list[str] = []
+        for job_id in queued_ids if queued_ids and self._has_free_slot() and self._is_log_verified() else ():
+            if self._may_have_run(job_id) or lost_starts.has_lost_change(self.term.leader, job_id):
+                break
+            job_ids.append(job_id)
+            if job_id not in self._unloadable_ids:
+                break
+        return job_ids
 
     def _may_have_run(self, job_id: str) -> bool:
         return lost_starts.may_have_run(self.term.leader, self._policy, job_id, self._collect_witnessed_ids())
@@ -224,10 +234,15 @@ class JobControl:
 
     async def _start_queued_job(self, job_id: str) -> None:
         async with self.term.lock_job(job_id):
-            model = await self._wait_for_model(job_id)
-            if model.statistic is None:
-                model = await attach_statistic(self._archive, model)
-            if self._find_startable_job() == job_id:
+            try:
+                model = await self._wait_for_model(job_id)
+                if model.statistic is None:
+                    model = await attach_statistic(self._archive, model)
+            except Exception:
+                self._unloadable_ids.add(job_id)
+                raise
+            self._unloadable_ids.discard(job_id)
+            if job_id in self._list_startable_jobs():
                 with self._hold_status(job_id, "running"):
                     await self._commit_version(job_id, "running", model)
 
