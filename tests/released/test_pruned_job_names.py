@@ -2,17 +2,13 @@
 
 import shutil
 
-import pytest
-
 from padsum.coordinator.archive import Archive
 from padsum.protocol.log import JobChanged, get_blob_digests
 from tests.released.recording import SECOND_COMMIT, extract_archive, get_archive_path
 from tests.released.test_stored_formats import read_expected
 from tests.support.job_log import JobLog
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an index of an earlier format is rebuilt from the log")
 async def test_job_keeps_its_name_and_id_without_its_blobs(tmp_path):
     extract_archive(get_archive_path(SECOND_COMMIT).read_bytes(), tmp_path)
     shutil.copy(tmp_path / "backup/jobs.json", directory := tmp_path / "federation/coordinator-0/data")
@@ -25,5 +21,4 @@ async def test_job_keeps_its_name_and_id_without_its_blobs(tmp_path):
         )
         jobs = [(job.name, job.job_id) for job in await Archive(store, directory).list_jobs()]
     assert jobs[1:] == expected[1:]
-    with mark_known_issue():
-        assert jobs[0] == expected[0]
+    assert jobs[0] == expected[0]

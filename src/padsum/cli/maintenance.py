@@ -17,10 +17,11 @@ JobScopeOption = Annotated[
 
 
 def _find_job_number(directory: Path, job: str | None) -> int | None:
-    from padsum.api.calls import call_coordinators
+    """This needs no leader, since none is elected while all disks are full."""
+    from padsum.api.calls import read_results
     from padsum.operations.results import find_job_number
 
-    return None if job is None else call_coordinators(directory, lambda client: find_job_number(client, job))
+    return None if job is None else read_results(directory, lambda client: find_job_number(client, job))
 
 
 def _describe_kept_rounds(round_id: int, job_number: int | None) -> str:

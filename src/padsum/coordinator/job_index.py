@@ -1,7 +1,8 @@
 """Where each job lies in the round log, and its timeline.
 
 Every figure is copied from a job's model, or from the entry that the leader wrote with it. The file is a cache: a
-missing, damaged or outdated one is replaced by another coordinator's, or else rebuilt from the log.
+missing, damaged or outdated one is replaced by another coordinator's, or else rebuilt from the log. Only the names
+and IDs of jobs whose models a prune of release 0.2.0 has deleted are nowhere else.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from padsum.coordinator.requests import JobInfo, NoJobError
 from padsum.coordinator.timeline import Timeline
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
+from padsum.legacy.job_index import decode_indexed_jobs
 from padsum.legacy.log_state import UNNAMED_JOB_ID
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import (
@@ -31,6 +33,7 @@ from padsum.protocol.log import (
     RoundAbandoned,
     RoundSaved,
 )
+from padsum.replication.store import MIN_WRITE_BYTES_PER_S, WRITE_TIMEOUT_S
 from padsum.storage import FileWriter, decode_with_checksum, encode_with_checksum, write_durably
 
 FORMAT_VERSION = 5
@@ -94,7 +97,9 @@ class JobIndex:
         self._log = log
         self._path = directory / FILE_NAME
         self.find_copies: CopyFinder | None = None
-        self._content = _read_file(self._path)
+        self._content = _decode_file(data := _read_file(self._path))
+        self._earlier_jobs = {} if self._content.index else decode_indexed_jobs(data)
+        self._write: asyncio.Task[None] | None = None
         self._saved_index, self._saved_bytes = self._content.index, 0
         self._lock = asyncio.Lock()
         self._started_read_count = self._finished_read_number = 0
@@ -183,7 +188,7 @@ class JobIndex:
                 for job in self._content.jobs[:-1]:
                     job.timeline = None if job.has_ended else job.timeline
                 index, data = self._content.index, encode_with_checksum(self._content, msgspec.json)
-            await asyncio.to_thread(self._write_file, self._path, data)
+            await self._write_data(data)
             self._saved_index, self._saved_bytes = index, len(data)
 
     async def read_file(self, indexes: range) -> bytes:
@@ -192,6 +197,17 @@ class JobIndex:
             if self._saved_index in indexes:
                 return await asyncio.wait_for(asyncio.to_thread(self._path.read_bytes), READ_TIMEOUT_S)
         return b""
+
+    async def _write_data(self, data: bytes) -> None:
+        """Raise TimeoutError if the disk hangs. No further write starts until that one has ended."""
+        try:
+            async with asyncio.timeout(timeout_s := WRITE_TIMEOUT_S + len(data) / MIN_WRITE_BYTES_PER_S):
+                while self._write is not None and not self._write.done():
+                    await asyncio.wait([self._write])
+                write = self._write = asyncio.create_task(asyncio.to_thread(self._write_file, self._path, data))
+                await asyncio.shield(write)
+        except TimeoutError:
+            raise TimeoutError(f"a write to {self._path} has not ended in timeout_s={timeout_s:.0f}") from None
 
     async def _is_of_log(self, content: _IndexFile) -> bool:
         last_entries = await self._log.read_entries(content.index, 1) if content.index else []
@@ -233,6 +249,8 @@ class JobIndex:
                 planned_round_count=model.job.rounds,
                 statistic_key=progress.statistic_key,
             )
+        if job.info.name is None and (earlier := self._earlier_jobs.get(job.info.start_wall_time)):
+            job.info = replace(job.info, name=earlier.name, job_id=job.info.job_id or earlier.job_id)
         if job.info.uncounted_index and (model := await self._load_model(job, job.info.version_index)):
             if job.timeline is not None:
                 job.timeline.set_progress(model.round_count, model.spent_cost)
@@ -342,11 +360,11 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
     return replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
 
 
-def _read_file(path: Path) -> _IndexFile:
+def _read_file(path: Path) -> bytes:
     try:
-        return _decode_file(path.read_bytes())
+        return path.read_bytes()
     except OSError:
-        return _IndexFile(FORMAT_VERSION)
+        return b""
 
 
 def _decode_file(data: bytes) -> _IndexFile:

@@ -28,6 +28,10 @@ logger = logging.getLogger(__name__)
 
 async def prune_aggregates(replica: RoundReplica, archive: Archive, scope: PruneScope) -> int:
     """Prune each job up to its latest checkpoint that `scope` permits. Return the ID from which all rounds are kept."""
+    return await replica.get_round_leadership().run_in_term(_prune_in_term(replica, archive, scope))
+
+
+async def _prune_in_term(replica: RoundReplica, archive: Archive, scope: PruneScope) -> int:
     await replica.get_round_leadership().confirm_term()
     replica.require_verified_log()
     # The costs of the latest job's rounds may be in models that the prune deletes.
