@@ -1,17 +1,13 @@
 """A blob that never gets its entry leaves a replica with the space that it had."""
 
-import pytest
-
 from padsum.coordinator.round_log import RoundLogFormat
 from padsum.replication import store as store_module
 from padsum.replication.store import RESERVED_BLOB_COUNT, ReplicaStore
 from padsum.storage import list_directory
 from tests.replication.test_staging import LARGE_BLOB, LARGE_START
 from tests.replication.test_store import build_record
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a staged blob raises the reserve for 512 later blobs")
 async def test_failed_start_of_a_large_job_does_not_leave_the_disk_full(tmp_path, monkeypatch):
     for name in ("RESERVED_BYTES", "STAGING_LIFETIME_S", "REFUSAL_TIMEOUT_S"):
         monkeypatch.setattr(store_module, name, 0)
@@ -23,5 +19,4 @@ async def test_failed_start_of_a_large_job_does_not_leave_the_disk_full(tmp_path
         await store.delete_staged_blobs()
         assert not list_directory(store.blobs.staging_directory)
         await store.probe_disk()
-        with mark_known_issue():
-            assert store.has_space
+        assert store.has_space

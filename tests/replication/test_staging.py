@@ -10,6 +10,7 @@ from padsum.coordinator.round_log import RoundLogFormat
 from padsum.errors import PadsumError
 from padsum.protocol.log import JobChanged, JobSchedule, JobScheduled, RoundSaved
 from padsum.protocol.signing import compute_digest
+from padsum.replication.errors import StorageUnavailableError
 from padsum.replication.staging import MIN_STAGED_BYTES
 from padsum.replication.store import ReplicaStore
 from tests.replication.test_store import build_record
@@ -58,6 +59,31 @@ async def test_append_is_repeated_with_the_blob_if_the_staged_one_is_gone(cluste
     _, leadership = await cluster.find_leader()
     await leadership.commit(LARGE_START, [LARGE_BLOB])
     await wait_for_copies(cluster)
+
+
+async def test_term_survives_a_large_blob_that_no_follower_can_take(cluster, monkeypatch):
+    async def stage_at_leader(store, *arguments, stage_blobs=ReplicaStore.stage_blobs):
+        if store is not cluster.replicas[leader_id]._store:
+            raise PadsumError("no memory for a request")
+        await stage_blobs(store, *arguments)
+
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    monkeypatch.setattr(ReplicaStore, "stage_blobs", stage_at_leader)
+    with pytest.raises(StorageUnavailableError, match="nothing was committed"):
+        await leadership.commit(LARGE_START, [LARGE_BLOB])
+    await leadership.commit(JobChanged("running", compute_digest(b"a"), True, "a"), [b"a"])
+    assert "large" not in cluster.replicas[leader_id].state.jobs
+
+
+async def test_start_that_would_leave_the_disks_full_is_refused(cluster, monkeypatch):
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    free_bytes = cluster.replicas[leader_id].get_status().own_replica.free_bytes
+    monkeypatch.setattr("padsum.replication.store.RESERVED_BLOB_COUNT", 2 * free_bytes // len(LARGE_BLOB))
+    with pytest.raises(StorageUnavailableError, match="needs free_bytes"):
+        await leadership.commit(LARGE_START, [LARGE_BLOB])
+    await leadership.commit(JobChanged("running", compute_digest(b"a"), True, "a"), [b"a"])
 
 
 @pytest.mark.parametrize(

@@ -293,7 +293,6 @@ async def test_cut_log_gains_from_a_longer_copy_only_its_own_entries(tmp_path):
         assert (await store.read_records(1, 9), store.has_cut_entries) == (records, False)
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="replication has no boundary for a lack of memory")
 async def test_write_that_lacks_memory_fails_like_any_other(tmp_path):
     def write_blob():
         raise MemoryError
@@ -301,3 +300,27 @@ async def test_write_that_lacks_memory_fails_like_any_other(tmp_path):
     async with RoundStore(tmp_path) as store:
         with pytest.raises(ReplicationError):
             await store.run_write(write_blob)
+        await store.probe_disk()
+        assert store.write_error is None
+
+
+async def test_read_that_lacks_memory_fails_like_any_other(tmp_path):
+    def read_blob():
+        raise MemoryError
+
+    async with RoundStore(tmp_path) as store:
+        with pytest.raises(ReplicationError):
+            await store.run_read(read_blob)
+
+
+async def test_write_whose_thread_cannot_start_fails_and_never_runs_later(tmp_path, monkeypatch):
+    def fail_start(_):
+        raise RuntimeError("can't start new thread")
+
+    store, calls = RoundStore(tmp_path), []
+    with monkeypatch.context() as patch, pytest.raises(ReplicationError):
+        patch.setattr("threading.Thread.start", fail_start)
+        await store.run_write(lambda: calls.append("failed"))
+    await store.run_write(lambda: calls.append("later"))
+    await store.close()
+    assert calls == ["later"]

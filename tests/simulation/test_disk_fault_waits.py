@@ -1,4 +1,4 @@
-"""One coordinator's failed disk holds up neither the rounds nor a command."""
+"""What waits for one coordinator's failed disk: no command, and rounds only while another one is excluded."""
 
 import contextlib
 
@@ -6,34 +6,68 @@ import pytest
 
 from padsum.coordinator.maintenance_requests import PruneAggregates
 from padsum.errors import PadsumError
+from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.store import WRITE_TIMEOUT_S
 from tests.simulation.test_failed_disks import delayed_machines, fail_disk, run_until_copying
 from tests.simulation.test_handover import run_until_saved
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from tests.simulation.test_witness_quorum import ScenarioEndedError
 
 __all__ = ["delayed_machines"]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a majority of the voters can end an exclusion")
-def test_rounds_resume_if_the_disk_of_a_follower_fails_while_the_other_catches_up(monkeypatch, delayed_machines):
+def test_both_voters_restart_without_an_excluded_coordinator_that_was_catching_up(delayed_machines):
+    """The first history of the proof that an excluded coordinator cannot stand in."""
+
     def run_faults(simulation):
-        _, voter, _ = run_until_copying(simulation, delayed_machines)
-        fail_disk(monkeypatch, voter, "failing")
+        leader, voter, joiner = run_until_copying(simulation, delayed_machines)
+        for machine in (leader, voter, joiner):
+            machine.stop()
         delayed_machines.clear()
         saved_count = len(simulation.checker.saved_rounds)
-        simulation.timeline.run_until(simulation.timeline.now + 90)
-        new_counts.append(len(simulation.checker.saved_rounds) - saved_count)
-        monkeypatch.undo()
-        run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count, 90.0)
+        leader.start()
+        voter.start()
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count + 1)
+        joiner.start()
 
-    new_counts = []
     create_simulations("striped", 1)[0].run(run_faults)
-    with mark_known_issue():
-        assert new_counts[0] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the prune writes the job index without a timeout")
+@pytest.mark.parametrize("may_stand_in", [False, True])
+def test_one_old_disk_loses_commits_only_if_an_excluded_coordinator_stands_in(
+    monkeypatch, delayed_machines, may_stand_in
+):
+    """The second history: it leaves both voters with the same disks as the first one."""
+
+    def count_saved_rounds(machine):
+        return machine.coordinator.replica.state.saved_round_count
+
+    def run_faults(simulation):
+        leader, voter, joiner = run_until_copying(simulation, delayed_machines)
+        fail_disk(monkeypatch, voter, "failing")
+        old_disk = dict(leader.disk.files)
+        if may_stand_in:
+            monkeypatch.setattr(LeaderRole, "_get_voter_ids", lambda _, view: view.replica_ids)
+        delayed_machines.clear()
+        simulation.timeline.run_until(simulation.timeline.now + 40)
+        saved_count = count_saved_rounds(leader)
+        for machine in (*simulation.hospitals, leader, voter, joiner):
+            machine.stop()
+        monkeypatch.undo()
+        leader.disk.restore(old_disk)
+        simulation.checker.forget_saved_rounds()
+        for machine in simulation.hospitals:
+            machine.disk.restore({})
+        for machine in (leader, voter, *simulation.hospitals):
+            machine.start()
+        run_until(simulation, lambda: leader.term or voter.term)
+        raise ScenarioEndedError(saved_count - count_saved_rounds(leader if leader.term else voter))
+
+    with pytest.raises(ScenarioEndedError) as ended:
+        create_simulations("striped", 1)[0].run(run_faults)
+    assert (ended.value.args[0] > 0) == may_stand_in
+
+
 def test_prune_ends_once_the_hung_disk_of_its_leader_counts_as_stalled():
     async def request_prune(leader):
         with contextlib.suppress(PadsumError):
@@ -57,5 +91,4 @@ def test_prune_ends_once_the_hung_disk_of_its_leader_counts_as_stalled():
     end_times, repair_times = [], []
     create_simulations("striped", 1)[0].run(run_faults)
     [end_time], [repair_time] = end_times, repair_times
-    with mark_known_issue():
-        assert end_time < repair_time
+    assert end_time < repair_time

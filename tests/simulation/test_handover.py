@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator import models
 from padsum.coordinator.maintenance_requests import HandOverLeadership
+from padsum.replication.machine.handover import MAX_SUCCESSOR_LAG
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
 
@@ -67,3 +68,23 @@ def test_change_of_leader_loads_no_checkpoint(monkeypatch, is_crash):
 
     for simulation in create_simulations("striped", 5):
         simulation.run(run_faults)
+
+
+def test_handover_waits_for_a_follower_that_lags_for_a_moment():
+    async def request_handover(leader, successor):
+        leader_ids.append(await leader.handle_operator_request(HandOverLeadership(successor.node_id)))
+
+    def run_faults(simulation):
+        leader, successor, _ = run_until_healthy(simulation)
+        successor.disk.is_hung = True
+        max_index = successor.replica_machine.view.own.local.last.index + MAX_SUCCESSOR_LAG + 2
+        run_until(simulation, lambda: leader.coordinator.replica.state.index > max_index)
+        assert successor.replica_state == "follower"
+        leader.process.start(request_handover(leader, successor), may_return=True)
+        simulation.timeline.run_until(simulation.timeline.now + 0.5)
+        successor.disk.is_hung = False
+        run_until(simulation, lambda: leader_ids)
+        assert leader_ids == [successor.node_id]
+
+    leader_ids = []
+    create_simulations("striped", 1)[0].run(run_faults)

@@ -40,7 +40,6 @@ def test_hospital_in_every_round_has_missed_none_beside_a_paused_job():
     SizedJobsSimulation(hospital_count=12, link_bytes_per_s=1000, key_lifetime_s=60, timeout_s=3).run(run_jobs)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a replica without a log exports the counters as 0")
 def test_counter_of_saved_rounds_does_not_fall_at_a_replica_with_an_empty_disk():
     """Prometheus takes the fall for a reset, and then counts the whole log as new rounds."""
 
@@ -54,8 +53,10 @@ def test_counter_of_saved_rounds_does_not_fall_at_a_replica_with_an_empty_disk()
         follower.start()
         simulation.timeline.run_until(simulation.timeline.now + 1)
         samples = list_samples(read_status(simulation, follower), "padsum_rounds_saved_total")
-        with mark_known_issue():
-            assert all(sample.value >= before.value for sample in samples)
+        assert all(sample.value >= before.value for sample in samples)
         simulation.network.partitions.clear()
+        run_until(simulation, lambda: follower.coordinator.replica.is_caught_up)
+        [after] = list_samples(read_status(simulation, follower), "padsum_rounds_saved_total")
+        assert after.value >= before.value
 
     create_simulations("striped", 1)[0].run(run_faults)

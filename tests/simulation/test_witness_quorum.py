@@ -19,6 +19,10 @@ HOSPITAL_COUNT, MIN_PARTICIPANTS = 23, 10
 QUORUM_SIZE = 14
 
 
+class ScenarioEndedError(Exception):
+    """Skips the final check that rounds resume, which expects the original roster and the latest round."""
+
+
 def create_disks():
     simulation = Simulation(0, hospital_count=HOSPITAL_COUNT, aggregator_node_count=0)
     assert simulation.policy == Policy(simulation.policy.collusion_threshold, MIN_PARTICIPANTS)
@@ -57,19 +61,26 @@ def remove_hospitals(simulation, machines):
         simulation.hospitals.remove(machine)
 
 
+def restore_snapshots(disks):
+    """Return the hospitals that have missed the lost rounds, their participants, and the snapshots' round count."""
+    simulation, coordinators = disks.simulation, disks.simulation.coordinators
+    absent, present = simulation.hospitals[:11], simulation.hospitals[11:]
+    disks.stop_machines([])
+    snapshots = [dict(machine.disk.files) for machine in coordinators]
+    saved_count = count_saved_rounds(simulation)
+    disks.start_machines(present, 0)
+    run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count + 1, 120)
+    disks.stop_machines(coordinators)
+    for machine, files in zip(coordinators, snapshots, strict=True):
+        disks.mount_disk(machine, files)
+    return absent, present, saved_count
+
+
 @pytest.mark.parametrize("has_removal", [False, True])
 def test_hospitals_that_missed_the_last_rounds_do_not_verify_snapshots(has_removal):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
-        absent, present = simulation.hospitals[:11], simulation.hospitals[11:]
-        disks.stop_machines([])
-        snapshots = [dict(machine.disk.files) for machine in coordinators]
-        saved_count = count_saved_rounds(simulation)
-        disks.start_machines(present, 0)
-        run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count + 1, 120)
-        disks.stop_machines(coordinators)
-        for machine, files in zip(coordinators, snapshots, strict=True):
-            disks.mount_disk(machine, files)
+        absent, present, saved_count = restore_snapshots(disks)
 
         disks.start_machines(coordinators + absent, 8)
         if has_removal:
@@ -147,3 +158,26 @@ def test_hospitals_that_were_removed_before_the_last_round_are_not_awaited(has_l
         assert find_leader(simulation).coordinator.replica.get_unverified_reason() is None
 
     create_disks().run(run_faults)
+
+
+def test_remaining_hospitals_do_not_verify_snapshots_after_the_removal_of_a_whole_round():
+    def run_faults(disks):
+        simulation = disks.simulation
+        absent, present, _ = restore_snapshots(disks)
+        disks.start_machines(simulation.coordinators, 8)
+        remove_hospitals(simulation, present)
+        disks.start_machines(absent, 8)
+
+        for _ in range(2):
+            saved_count = count_saved_rounds(simulation)
+            disks.wait(20)
+            assert "12 hospitals have been removed" in find_refusal(simulation, SetJobStatus("stopped"))
+            assert count_saved_rounds(simulation) == saved_count
+            restart_coordinators(disks, absent)
+        generation_number = find_leader(simulation).replica_machine.view.own.generation_number
+        assert not find_refusal(simulation, AcceptLog(generation_number))
+        assert find_leader(simulation).coordinator.replica.get_unverified_reason() is None
+        raise ScenarioEndedError
+
+    with pytest.raises(ScenarioEndedError):
+        create_disks().run(run_faults)

@@ -11,25 +11,7 @@ FORK_ADVICE = "that the other lacks"
 ORDER_FIELDS = ("term", "max_id", "wall_time")
 
 
-class SecondRecoveryError(Exception):
-    """The rounds have resumed, but only after a second recovery."""
-
-
-@pytest.mark.parametrize(
-    "offset_s",
-    [
-        0,
-        -1e6,
-        pytest.param(
-            1e6,
-            marks=pytest.mark.xfail(
-                reason="the replicas go by times although a majority has run since the recovery",
-                strict=True,
-                raises=SecondRecoveryError,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("offset_s", [0, -1e6, 1e6])
 def test_one_recovery_suffices_while_its_coordinators_run(offset_s):
     """`offset_s` is the error of the clock that has dated the lost rounds."""
 
@@ -51,8 +33,56 @@ def test_one_recovery_suffices_while_its_coordinators_run(offset_s):
     faults, simulation.has_correct_clocks = simulation.faults, True
     simulation.get_wall_time = lambda: 1e9 + simulation.timeline.now + (0 if faults.is_loss_accepted else offset_s)
     simulation.run(run_faults)
-    if advice:
-        raise SecondRecoveryError(advice)
+    assert not advice
+
+
+@pytest.mark.parametrize(
+    ("interruption", "returning_role"),
+    [
+        *((name, "coordinator") for name in ("none", "rolling restart", "etcd failure")),
+        *((name, "hospital") for name in ("none", "etcd failure")),
+    ],
+)
+def test_rounds_go_on_when_a_node_returns_with_lost_rounds_from_a_clock_that_was_ahead(interruption, returning_role):
+    def run_faults(disks):
+        simulation = disks.simulation
+        (ahead, *others), hospitals = simulation.coordinators, simulation.hospitals
+        disks.stop_machines(simulation.coordinators)
+        old_disks = {machine: dict(machine.disk.files) for machine in (*simulation.coordinators, *hospitals)}
+        simulation.get_wall_time = lambda: simulation.timeline.now + 3600
+        disks.start_machines([*simulation.coordinators, *hospitals], 15)
+        disks.stop_machines(simulation.coordinators)
+        simulation.get_wall_time = lambda: simulation.timeline.now
+        returning = ahead if returning_role == "coordinator" else hospitals[-1]
+        restored = [machine for machine in old_disks if machine is not returning]
+        for machine in restored:
+            machine.disk.restore(old_disks[machine])
+        simulation.checker.forget_saved_rounds()
+        simulation.checker.shown_round_ids.clear()
+        disks.start_machines([machine for machine in restored if machine is not ahead], 10)
+        disks.recover_log()
+        if interruption != "none":
+            for machine in others:
+                machine.etcd.kill()
+            if interruption == "rolling restart":
+                ahead_disk = dict(ahead.disk.files)
+                ahead.disk.restore({})
+                disks.start_machines([ahead], 20)
+                for machine in others:
+                    machine.stop()
+                    disks.start_machines([machine], 20)
+                ahead.stop()
+                ahead.disk.restore(ahead_disk)
+            disks.wait(20)
+
+        disks.start_machines([ahead, returning], 20)
+
+        assert are_all_replicas_joined(simulation) and not simulation.faults.get_recovery_advice()
+        saved_count = len(simulation.checker.saved_rounds)
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count)
+
+    disks = OldDisks(simulation := create_simulations("striped", 1)[0])
+    simulation.run(lambda _: (run_until_healthy(simulation), run_faults(disks)))
 
 
 def are_all_replicas_joined(simulation):

@@ -46,9 +46,12 @@ def _get_rank(state: LogState) -> tuple[float, ...]:
     return (state.closed_round_count,)
 
 
-def _get_work(state: LogState, has_configured_job: bool) -> EntrySummary:
+def get_work_entry(state: LogState, has_configured_job: bool) -> Entry | None:
     """A leader starts the configured job in any empty log, so that entry is no work."""
     entry = state.version_entry
-    if entry is None or (has_configured_job and entry.index == state.first_job_index):
-        return EntrySummary()
-    return build_entry_summary(entry)
+    return None if entry is None or (has_configured_job and entry.index == state.first_job_index) else entry
+
+
+def _get_work(state: LogState, has_configured_job: bool) -> EntrySummary:
+    entry = get_work_entry(state, has_configured_job)
+    return EntrySummary() if entry is None else build_entry_summary(entry)

@@ -46,6 +46,8 @@ WITNESS_INTERVAL_S = 0.5
 # How long rounds may take to end before a handover. systemd kills a service 90 s after SIGTERM.
 OPERATOR_DRAIN_TIMEOUT_S = 600.0
 STOP_DRAIN_TIMEOUT_S = 60.0
+# How long a handover waits for a successor that lacks committed entries.
+SUCCESSOR_TIMEOUT_S = 20.0
 # The limit for each other wait before a stop: for a joining replica, a new leader and the move of etcd's leader.
 STOP_STEP_TIMEOUT_S = 10.0
 # A requested restart waits this long for a voter that has fallen silent, which is excluded after a minute.
@@ -98,6 +100,8 @@ class RoundLeadership:
         """See `Leadership.propose_entry`. A LogError leaves the log unchanged."""
         create_entry, blobs = partial(self._create_entry, body, self.term), tuple(blobs)
         async with self._job_locks.setdefault(getattr(body, "job_id", ""), asyncio.Lock()):
+            if isinstance(body, log.JobChanged) and body.is_new_job:
+                self._leadership.require_space_after(blobs)
             await self._leadership.stage_blobs(create_entry, blobs)
             async with self._lock:
                 if not isinstance(body, log.ReplicationBody):
@@ -118,9 +122,12 @@ class RoundLeadership:
         await self._leadership.confirm_term()
 
     async def require_no_conflict(self) -> None:
-        if conflict := describe_conflict(await self._witnesses.find_unknown_entries()):
+        if conflict := describe_conflict(entries := await self._witnesses.find_unknown_entries()):
             # An entry of a later leader is no conflict. In that case the confirmation ends this term.
             await self._leadership.confirm_term()
+            if self._leadership.has_continued_since_recovery:
+                self._witnesses.accept_earlier_entries(entries)
+                conflict = describe_conflict(self._witnesses.get_unknown_entries())
         self.conflict = conflict
         if conflict:
             raise StorageUnavailableError(conflict)
@@ -132,7 +139,7 @@ class RoundReplica(Replica[Entry, LogState]):
         self._signer = config.load_signer()
         self._witnessed_job_ids: dict[int, tuple[str, ...]] = {}
         self.remaining_log = LocalLogReader(self, self._store)
-        self._witnesses = Witnesses(config, self._store, self._reader, self._is_unstored)
+        self._witnesses = Witnesses(config, self._store, self._reader, self._is_unstored, lambda: self.get_roster())
         self._staleness = StalenessCheck(self._witnesses)
         self.min_client_count = config.policy.min_participants
         self.memory = SchedulerStateReplicator(self._peers)
@@ -186,6 +193,10 @@ class RoundReplica(Replica[Entry, LogState]):
         """Let the active rounds end, pass the leadership on, and return the ID of the new leader."""
         leadership = self._get_leadership()
         if successor_id != self._config.coordinator_id:
+            # A follower votes before it has the entries that were committed during its catch-up.
+            await self._polled.wait_until(
+                lambda: not leadership.is_successor_lagging(successor_id), min(SUCCESSOR_TIMEOUT_S, drain_timeout_s)
+            )
             leadership.start_handover(successor_id, drain_timeout_s)
             await self._polled.wait_until(lambda: leadership.successor_id is None)
             if not leadership.is_lost:

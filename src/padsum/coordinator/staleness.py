@@ -67,6 +67,12 @@ class StalenessCheck:
         """During an upgrade, a running hospital of an earlier release cannot present its entry."""
         if self._witnesses.get_unknown_entries():
             return "waiting for a coordinator or a restored backup with entries that hospitals hold and this log lacks"
+        if not self._witnesses.is_quorum_possible:
+            return (
+                f"{self._witnesses.count_removed_hospitals()} hospitals have been removed since the log's last round "
+                "or job change, so the others cannot show that the log is current. If no majority of the coordinators "
+                "has started from a snapshot, a backup or an empty disk, run `padsum recover --accept-log`"
+            )
         count, answer_count = self._witnesses.quorum_size, self._witnesses.count_answers(self._min_answered_at)
         return (
             f"waiting for {count} hospital{'s' * (count > 1)} of this release to compare the coordinators' log with "

@@ -4,15 +4,16 @@ import contextlib
 import math
 from collections.abc import Callable, Iterable
 from functools import partial
+from operator import attrgetter
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.lineage import build_entry_summary, get_recovery
+from padsum.coordinator.lineage import build_entry_summary, get_recovery, get_work_entry
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, LogRecovered, LogState, RosterChanged, RoundClosed, verify_entry
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import DamagedLogError, StoreReadError
-from padsum.replication.machine.ordering import is_loss_accepted
+from padsum.replication.machine.ordering import is_loss_accepted, is_numbered_before
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import EntrySummary
 from padsum.replication.reading import HedgedReader
@@ -33,9 +34,13 @@ class Witnesses:
         store: ReplicaStore[Entry, LogState],
         reader: HedgedReader[Entry, LogState],
         is_unstored: Callable[[LogPosition], bool],
+        get_known_roster: Callable[[], Roster],
     ) -> None:
-        """`is_unstored` is true for the entries that this leader has committed and `store` does not have yet."""
-        self._is_unstored = is_unstored
+        """`is_unstored` is true for the entries that this leader has committed and `store` does not have yet.
+
+        `get_known_roster` returns the latest roster that this coordinator has seen, which an old log lacks.
+        """
+        self._is_unstored, self._get_known_roster = is_unstored, get_known_roster
         self._config = config
         self._store, self._reader = store, reader
         self._unchecked: dict[int, tuple[float, Entry | None]] = {}
@@ -83,40 +88,62 @@ class Witnesses:
                     self._unknown.pop(hospital_id, None)
         return self.get_unknown_entries()
 
+    def accept_earlier_entries(self, entries: Iterable[Entry]) -> None:
+        """Forget those of `entries` that only their time puts after the log's forced recovery.
+
+        The caller has confirmed, after it got them, that no other log has committed an entry since that recovery.
+        That does not cover a log of another number of coordinators.
+        """
+        if len(set(self._get_latest_roster().coordinator_counts)) > 1:
+            return
+        recovery = get_recovery(self._store.head_state)
+        hashes = {entry.entry_hash for entry in entries if is_numbered_before(recovery, build_entry_summary(entry))}
+        self._unknown = {key: entry for key, entry in self._unknown.items() if entry.entry_hash not in hashes}
+
     def get_unknown_entries(self) -> tuple[Entry, ...]:
         return tuple(self._unknown.values())
 
     @property
     def quorum_size(self) -> int:
-        """So many hospitals include a participant of every round, unless all participants of one have been removed."""
-        member_count = len(self._get_roster().hospital_ids)
-        count = member_count + self._count_removed_hospitals() - self._config.policy.min_participants + 1
-        return max(min(count, member_count), 1)
+        """So many hospitals include a participant of every round that can follow the log's last work."""
+        count = len(self._get_latest_roster().hospital_ids) + self.count_removed_hospitals()
+        return max(count - self._config.policy.min_participants + 1, 1)
+
+    @property
+    def is_quorum_possible(self) -> bool:
+        """False if the removed hospitals alone could have run a round."""
+        return self.count_removed_hospitals() < self._config.policy.min_participants
 
     @property
     def needs_work_roster(self) -> bool:
-        work = self._store.state.version_entry
+        work = self._get_work()
         is_loaded = self._work_roster is not None and self._work_roster[0] == work
-        return work is not None and not is_loaded and self._is_roster_newer_than_work()
+        return work is not None and not is_loaded and self._is_roster_newer_than(work)
 
     async def load_work_roster(self) -> None:
-        if (work := self._store.state.version_entry) is not None:
+        if (work := self._get_work()) is not None:
             state = (await self._store.run_read(partial(self._store.segments.read_state, work.index))).state
             self._work_roster = work, None if state.signed_roster is None else state.signed_roster.roster
 
-    def _is_roster_newer_than_work(self) -> bool:
-        entry, work = self._store.head_state.witness_entry, self._store.state.version_entry
-        return entry is not None and isinstance(entry.body, RosterChanged) and (not work or entry.index > work.index)
-
-    def _count_removed_hospitals(self) -> int:
+    def count_removed_hospitals(self) -> int:
         """An old log accepts new rosters, so those removed since its last work may have taken part in lost rounds."""
-        if not self._is_roster_newer_than_work():
-            return 0
-        roster = self._get_roster()
-        removed_ids = set(range(roster.next_hospital_id)) - roster.hospital_ids
-        if self._work_roster is not None and not self.needs_work_roster and (earlier := self._work_roster[1]):
-            removed_ids -= set(range(earlier.next_hospital_id)) - earlier.hospital_ids
-        return len(removed_ids)
+        removed_ids, earlier = _list_removed_ids(self._get_latest_roster()), self._find_work_roster()
+        return len(removed_ids if earlier is None else removed_ids - _list_removed_ids(earlier))
+
+    def _get_work(self) -> Entry | None:
+        return get_work_entry(self._store.state, self._config.job is not None)
+
+    def _find_work_roster(self) -> Roster | None:
+        """Return the roster at the log's last work, or None if there is no work, or that roster is not loaded yet."""
+        if (work := self._get_work()) is None:
+            return None
+        if not self._is_roster_newer_than(work):
+            return self._get_roster()
+        return self._work_roster[1] if self._work_roster is not None and self._work_roster[0] == work else None
+
+    def _is_roster_newer_than(self, work: Entry) -> bool:
+        entry = self._store.head_state.witness_entry
+        return entry is not None and isinstance(entry.body, RosterChanged) and entry.index > work.index
 
     @property
     def exceeds_round_size(self) -> bool:
@@ -130,7 +157,8 @@ class Witnesses:
         return max(min(len(self._get_roster().hospital_ids) - min_count + 1, min_count), 1)
 
     def count_answers(self, since: float) -> int:
-        return len(self._list_answered_ids(since))
+        """A hospital that is in no known roster says nothing about the rounds of those in one."""
+        return len(self._list_answered_ids(since) & self._get_latest_roster().hospital_ids)
 
     def has_quorum(self, since: float) -> bool:
         """Return whether `quorum_size` hospitals have presented an entry from `since` on, and the log lacks none."""
@@ -149,14 +177,14 @@ class Witnesses:
         with contextlib.suppress(DamagedLogError):
             for record in await (self._reader if self._store.state.index else self._store).read_records(1, 1):
                 start_time = record.entry.wall_time
-        has_all_witnesses = self._list_answered_ids(since) >= self._get_roster().hospital_ids
-        has_quorum = not conflict and self.count_answers(since) >= self._min_recovery_count
+        member_ids = self._get_roster().hospital_ids
+        answered_ids = self._list_answered_ids(since) & member_ids
+        has_all_witnesses = answered_ids == member_ids
+        has_quorum = not conflict and len(answered_ids) >= self._min_recovery_count
         return Evidence(conflict, has_all_witnesses, wall_time, start_time, has_quorum)
 
     def _list_answered_ids(self, since: float) -> set[int]:
-        """A hospital outside the log's roster says nothing about the rounds of those in it."""
-        answered_ids = {key for key, answered_at in self._answered_at.items() if answered_at >= since}
-        return answered_ids & self._get_roster().hospital_ids
+        return {key for key, answered_at in self._answered_at.items() if answered_at >= since}
 
     def _note_unknown(self, hospital_id: int, entry: Entry) -> None:
         if entry.index >= self._unknown.get(hospital_id, entry).index:
@@ -175,6 +203,13 @@ class Witnesses:
 
     def _get_roster(self) -> Roster:
         return (self._store.head_state.signed_roster or self._config.signed_roster).roster
+
+    def _get_latest_roster(self) -> Roster:
+        return max(self._get_roster(), self._get_known_roster(), key=attrgetter("version"))
+
+
+def _list_removed_ids(roster: Roster) -> set[int]:
+    return set(range(roster.next_hospital_id)) - roster.hospital_ids
 
 
 def _is_accounted_for(state: LogState, entry: Entry) -> bool:

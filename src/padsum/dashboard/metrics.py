@@ -42,6 +42,9 @@ class _StatusCollector(Collector):
 
     def collect(self) -> Iterable[Metric]:
         yield from _collect_replica_metrics(self._status)
+        # Prometheus would take the lower totals of an old or empty disk for a reset, and its catch-up for new rounds.
+        if self._status.replication.is_caught_up:
+            yield from _collect_log_metrics(self._status)
         yield _create_gauge("backup_timestamp_seconds", "End of the latest complete backup, or 0.", self._backup_time)
         if self._status.is_leader:
             yield from _collect_health_metrics(self._status)
@@ -89,6 +92,9 @@ def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_gauge("etcd_size_bytes", "Size of this member's etcd database.", own.etcd_size_bytes)
     expires_at = status.certificate_expires_at.timestamp()
     yield _create_gauge("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", expires_at)
+
+
+def _collect_log_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_counter("rounds_saved", "Saved rounds in the log.", status.saved_round_count)
     yield _create_counter("rounds_abandoned", "Abandoned rounds in the log.", status.abandoned_round_count)
     yield _create_counter("updates", "Hospital updates in saved rounds.", status.update_count)

@@ -436,8 +436,6 @@ class Driver(ABC, Generic[EntryT, StateT]):
 
     def _build_heartbeat(self) -> Heartbeat:
         own, store, etcd = self._machine.view.own, self._store, self._etcd
-        # A replica that catches up, or whose disk is full, lacks the transient blobs that its peers have deleted.
-        damaged_blob_count = sum(not store.log_format.is_transient(entry) for entry in store.damaged_blobs.values())
         status = ReplicaStatus(
             coordinator_id=own.replica_id,
             state=self._get_state_name(),
@@ -447,7 +445,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             free_bytes=store.free_bytes,
             etcd_size_bytes=etcd.status.database_size_bytes if etcd.status else 0,
             etcd_version=etcd.version,
-            damaged_file_count=damaged_blob_count + len(store.damaged_segments),
+            damaged_file_count=store.damaged_file_count,
             deferred_entry_count=self._backfill.count_incomplete_entries(),
             incarnation=own.incarnation[0],
             duplicated_ids=self._peers.list_duplicated_ids(),

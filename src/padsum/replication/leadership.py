@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import Any, Generic, TypeVar
 
+from padsum.formatting import format_ids
 from padsum.replication.errors import (
     EntryWithdrawnError,
     LeadershipLostError,
@@ -14,9 +15,10 @@ from padsum.replication.errors import (
 from padsum.replication.machine.handover import select_successor
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import Report
 from padsum.replication.records import EntryT, StateT
 from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager
-from padsum.replication.store import ReplicaStore
+from padsum.replication.store import ReplicaStore, get_reserved_bytes
 from padsum.tasks import ConditionNotifier
 
 Result = TypeVar("Result")
@@ -55,15 +57,25 @@ class Leadership(Generic[EntryT, StateT]):
         return self._role.is_ready
 
     @property
+    def has_continued_since_recovery(self) -> bool:
+        """Whether no other log can have committed an entry between the forced recovery and a confirmation."""
+        return not self.is_lost and bool(self._machine.view.own.recovery_counts)
+
+    @property
     def successor_id(self) -> int | None:
         """Set while this term hands over. The application should then finish its work and call `mark_drained`."""
         return None if self.is_lost else self._role.handover.successor_id
 
+    def is_successor_lagging(self, successor_id: int | None) -> bool:
+        """Return whether `start_handover` would fail only because of entries that are still being copied."""
+        candidates = [] if self.is_lost else self._list_candidates(successor_id)
+        return bool(candidates) and select_successor(candidates, self._role.head.index) is None
+
     def start_handover(self, successor_id: int | None, drain_timeout_s: float) -> None:
         """By default, the best candidate succeeds. Raise ReplicationError if there is none."""
         self._require_term()
-        view, expected_id = self._machine.view, self.successor_id if successor_id is None else successor_id
-        candidates = [item for item in self._role.list_candidates(view) if expected_id in (None, item.replica_id)]
+        expected_id = self.successor_id if successor_id is None else successor_id
+        candidates = self._list_candidates(expected_id)
         if (successor := select_successor(candidates, self._role.head.index)) is None:
             subject = "no other coordinator is" if expected_id is None else f"coordinator-{expected_id} is not"
             raise ReplicationError(f"{subject} a follower that has caught up, has disk space and keeps running")
@@ -93,7 +105,10 @@ class Leadership(Generic[EntryT, StateT]):
         return self._role.find_storage_problem(self._machine.view, has_blobs)
 
     async def stage_blobs(self, create_entry: Callable[[StateT], EntryT], blobs: tuple[bytes, ...]) -> None:
-        """If `blobs` are large, store them at a majority ahead of `propose_entry`, which also reports any failure."""
+        """If `blobs` are large, store them at a majority ahead of `propose_entry`, which reports other failures.
+
+        Raise StorageUnavailableError if no majority has taken them. Their entry would block all later ones.
+        """
         if sum(map(len, blobs)) < MIN_STAGED_BYTES or self.is_lost or self.find_storage_problem(has_blobs=True):
             return
         view = self._machine.view
@@ -106,6 +121,27 @@ class Leadership(Generic[EntryT, StateT]):
             )
         finally:
             staging.is_awaited = False
+        failed_ids = staging.list_failed_ids()
+        is_reached = view.quorum.is_reached_by(item for item in members if item.replica_id not in failed_ids)
+        if failed_ids and not (is_reached or self.is_lost or self.find_storage_problem(has_blobs=True)):
+            raise StorageUnavailableError(
+                f"{format_ids('coordinator', failed_ids)} could not take size_bytes={sum(map(len, blobs))}, as for "
+                "lack of memory; nothing was committed"
+            )
+
+    def require_space_after(self, blobs: Sequence[bytes]) -> None:
+        """Raise StorageUnavailableError if large `blobs` would leave no majority whose disks are not full."""
+        if (size_bytes := sum(map(len, blobs))) < MIN_STAGED_BYTES or self.find_storage_problem(has_blobs=True):
+            return
+        view, required_bytes = self._machine.view, size_bytes + get_reserved_bytes(max(map(len, blobs)))
+        member_ids = {item.replica_id for item in view.reports if item.generation == view.own.generation}
+        short_ids = {key for key in member_ids if self._stager.get_free_bytes(key) < required_bytes}
+        if short_ids and not view.quorum.is_reached(member_ids - short_ids):
+            raise StorageUnavailableError(
+                f"a model of size_bytes={size_bytes} needs free_bytes={required_bytes}, which "
+                f"{format_ids('coordinator', short_ids)} cannot provide; nothing was committed. Add disk space, or "
+                "run `padsum prune`"
+            )
 
     def propose_entry(self, create_entry: Callable[[StateT], EntryT], blobs: Iterable[bytes]) -> asyncio.Future[EntryT]:
         """Append an entry after all earlier proposals. `blobs` have the order of its digests.
@@ -166,6 +202,11 @@ class Leadership(Generic[EntryT, StateT]):
             task.cancel()
         for future in [item[2] for item in self._commits] + [item[1] for item in self._confirmations]:
             _complete_future(future, self._create_loss_error())
+
+    def _list_candidates(self, replica_id: int | None) -> list[Report]:
+        return [
+            item for item in self._role.list_candidates(self._machine.view) if replica_id in (None, item.replica_id)
+        ]
 
     def _create_future(self) -> asyncio.Future[Any]:
         """The poll is deferred, so that the requests of one event loop iteration share their writes."""

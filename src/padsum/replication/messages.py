@@ -197,6 +197,9 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # From a leader: too few voters can write, and a forced recovery would let an excluded replica stand in.
     lacks_voters: bool = False
     waiting_for: str | None = None
+    # `local.replica_counts`, if a quorum of those has run without a break since the log's forced recovery, in that
+    # generation or its successors. No other log with these quorums can then have committed an entry. Otherwise empty.
+    recovery_counts: tuple[int, ...] = ()
 
     @property
     def generation_number(self) -> int:
@@ -420,6 +423,8 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     roster_count: int = 0
     # From a leader: the replicas for which the change to `roster_count` waits.
     awaited_ids: tuple[int, ...] = ()
+    # False until this process has held every entry that was committed before it started.
+    is_caught_up: bool = True
     awaited_hospital_count: int = 0
 
     @property

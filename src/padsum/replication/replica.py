@@ -213,6 +213,7 @@ class Replica(Driver[EntryT, StateT]):
             awaited_ids=tuple(role.list_awaited_ids(view))
             if role and view.quorum.counts != (view.target_count,)
             else (),
+            is_caught_up=self.is_caught_up,
         )
 
     async def serve_peer(

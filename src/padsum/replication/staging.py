@@ -1,7 +1,7 @@
 """Replicates large blobs before their entry is proposed, so that no other entry waits behind them.
 
-Staging only saves time. A replica acknowledges an entry once the blobs are at their final paths, and an append that
-fails without them is repeated with them.
+No safety rests on it: a replica acknowledges an entry once the blobs are at their final paths, and an append that
+fails without them is repeated with them. An entry whose blobs no majority can take is not proposed.
 """
 
 import asyncio
@@ -36,6 +36,9 @@ class Staging:
         results = [not task.cancelled() and task.result() for task in self.tasks.values() if task.done()]
         return sum(results) >= majority or len(results) == len(self.tasks)
 
+    def list_failed_ids(self) -> list[int]:
+        return [key for key, task in self.tasks.items() if task.done() and not (task.cancelled() or task.result())]
+
 
 class BlobStager:
     """The leader's side."""
@@ -61,6 +64,10 @@ class BlobStager:
                 task.add_done_callback(lambda _: self._on_change())
                 staging.tasks[replica_id] = task
         return staging
+
+    def get_free_bytes(self, replica_id: int) -> int:
+        heartbeat = self._peers.heartbeats.get(replica_id)
+        return self._store.free_bytes if heartbeat is None else heartbeat.status.free_bytes
 
     def cancel_stagings(self, max_started_at: float) -> None:
         for digests, staging in list(self._stagings.items()):

@@ -30,6 +30,7 @@ from padsum.replication.segments import (
     has_intact_frame,
     read_frames,
 )
+from padsum.replication.threads import submit_call
 from padsum.storage import (
     FileReadError,
     FileWriter,
@@ -131,13 +132,16 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
+        # By series, the entry that has discarded it, once that is written or scrubbed. Its blobs are still repaired.
+        self.discard_indexes: dict[str, int] = {}
         # The state in a segment's header differs from the result of the previous segment.
         self.has_wrong_header = False
         # The files whose last read has failed, until the scrubber reads or replaces them. Their content is unknown.
         self.unreadable_files: dict[Path, str] = {}
         # By index, the hashes at which the scrubber has found that damaged segments must end.
         self.segment_end_hashes: dict[int, bytes] = {}
-        self.recent_blob_sizes = RecentSizes()
+        # Only the stored ones raise the reserve: a staged blob may never get its entry.
+        self.recent_blob_sizes, self._stored_blob_sizes = RecentSizes(), RecentSizes()
         self._observer = observer
         self._staged_blobs: dict[bytes, StagedBlob] = {}
         # Held while the files in the staging directory change. It leaves the other threads to the log.
@@ -180,6 +184,15 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return first_index, first_index and min(first_index + self.segments.entry_count - 1, last_index)
 
     @property
+    def damaged_file_count(self) -> int:
+        """A replica that catches up, or whose disk is full, lacks the transient blobs that its peers have deleted."""
+        log_format = self.log_format
+        return len(self.damaged_segments) + sum(
+            not (log_format.is_transient(entry) or log_format.get_series_id(entry) in self.discard_indexes)
+            for entry in self.damaged_blobs.values()
+        )
+
+    @property
     def deferred_indexes(self) -> range:
         """The entries whose blobs may be absent, although nothing is damaged."""
         return range(*self.progress.deferred_range)
@@ -205,7 +218,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     @property
     def has_space(self) -> bool:
-        return self._has_free_bytes(max(RESERVED_BYTES, RESERVED_BLOB_COUNT * max(self.recent_blob_sizes)))
+        return self._has_free_bytes(get_reserved_bytes(max(self._stored_blob_sizes)))
 
     @property
     def uncommitted_prunes(self) -> dict[str, int]:
@@ -249,6 +262,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
     def list_blob_digests(self, records: Sequence[LogRecord[EntryT]]) -> tuple[bytes, ...]:
         return tuple(digest for record in records for digest in self.log_format.get_blob_digests(record.entry))
 
+    def record_discard(self, entry: EntryT) -> None:
+        if self.log_format.is_series_discarded(entry):
+            self.discard_indexes[self.log_format.get_series_id(entry)] = entry.index
+
     def is_cached(self, first_index: int) -> bool:
         """Return whether `read_records` needs no disk from `first_index` on."""
         return first_index in self._records
@@ -291,6 +308,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._read_start_times[function] = get_monotonic_time()
         try:
             return await self._run_in_thread(self._read_executor, function)
+        except MemoryError as error:
+            raise DiskReadError(f"no memory for a read from {self.directory}") from error
         finally:
             self._read_start_times.pop(function, None)
 
@@ -303,19 +322,20 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._write_deadlines[function] = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
         try:
             await self._run_in_thread(self._write_executor, function)
-        except OSError as error:
-            self.is_failing = error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+        except (OSError, MemoryError) as error:
+            self.is_failing = getattr(error, "errno", None) not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+            reason = describe_error(error) if isinstance(error, OSError) else "no memory"
             if self._write_error is None:
-                logger.error("cannot write to %s: %s", self.directory, error)
+                logger.error("cannot write to %s: %s", self.directory, error if isinstance(error, OSError) else reason)
                 self._schedule_probe()
-            self._write_error = f"cannot write to {self.directory}: {describe_error(error)}"
+            self._write_error = f"cannot write to {self.directory}: {reason}"
             raise DiskWriteError(self._write_error) from error
         finally:
             self._write_deadlines.pop(function, None)
 
     async def _run_in_thread(self, executor: ThreadPoolExecutor | None, function: Callable[[], Result]) -> Result:
         """Cancellation takes effect after `function` has returned, so writes never overlap."""
-        future = asyncio.get_running_loop().run_in_executor(executor, function)
+        future = submit_call(executor, function)
         try:
             return await asyncio.shield(future)
         except FileReadError as error:
@@ -497,6 +517,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if index < max([self.state.index, *self.released_indexes.values()]):
             await self.reset_pruning()
         self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
+        self.discard_indexes = {key: item for key, item in self.discard_indexes.items() if item <= index}
         if index < self.state.index:
             records = {record.entry.index: record for record in await self.read_records(index, 1)}
             self.snapshots, self._records = [await self._read_snapshot(index)], records
@@ -582,7 +603,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def read_blob(self, digest: bytes) -> bytes | None:
         data = await self.run_read(lambda: self.blobs.read_blob(digest))
-        self.recent_blob_sizes.append(len(data or b""))
+        self._record_stored_size(len(data or b""))
         return data
 
     async def delete_transient_blobs(self) -> None:
@@ -680,6 +701,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
             if is_written:
                 self.snapshots += snapshots[1:]
                 self._records |= {record.entry.index: record for record in records}
+                for record in records:
+                    self.record_discard(record.entry)
 
     async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
         def write_verified() -> None:
@@ -699,8 +722,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
             self._refused_bytes, self._refused_at = size_bytes, get_monotonic_time()
             raise
 
-    def _record_blob(self, digest: bytes, size_bytes: int) -> None:
+    def _record_stored_size(self, size_bytes: int) -> None:
         self.recent_blob_sizes.append(size_bytes)
+        self._stored_blob_sizes.append(size_bytes)
+
+    def _record_blob(self, digest: bytes, size_bytes: int) -> None:
+        self._record_stored_size(size_bytes)
         self.damaged_blobs.pop(digest, None)
         if self._observer is not None:
             self._observer.record(BlobWritten(digest))
@@ -719,6 +746,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
         for record in records:
             snapshots.append(snapshots[-1].apply_entry(self.log_format, record.entry))
         return snapshots
+
+
+def get_reserved_bytes(max_blob_bytes: int) -> int:
+    """Return the free space below which a replica that holds a blob of this size is full."""
+    return max(RESERVED_BYTES, RESERVED_BLOB_COUNT * max_blob_bytes)
 
 
 def _require_digest(data: bytes, digest: bytes) -> None:

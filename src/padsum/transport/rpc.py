@@ -117,6 +117,8 @@ class RpcClient:
             return msgspec.msgpack.decode(envelope.content, type=reply_type)
         except _DECODE_ERRORS as error:
             raise RemoteError(f"malformed reply from {self.peer}: {error}") from None
+        except MemoryError:
+            raise RpcUnavailableError(f"no memory for the reply from {self.peer}") from None
 
     def set_address(self, address: Address) -> None:
         """Calls in progress at another address fail."""
@@ -164,7 +166,7 @@ class RpcClient:
                     task.result().abort()
 
     async def _read_replies(self, connection: Connection, pending: dict[int, asyncio.Future[_Envelope]]) -> None:
-        with contextlib.suppress(ConnectionClosedError, *_DECODE_ERRORS):
+        with contextlib.suppress(ConnectionClosedError, MemoryError, *_DECODE_ERRORS):
             while True:
                 envelope = _envelope_decoder.decode(await connection.receive())
                 self._reply_count += 1
@@ -207,6 +209,8 @@ async def serve_requests(
                 request = decoder.decode(envelope.content)
             except _DECODE_ERRORS as error:
                 raise PadsumError(f"malformed request: {error}") from None
+            except MemoryError:
+                raise PadsumError(f"no memory for a request of size_bytes={len(envelope.content)}") from None
             frame = _encode_reply(envelope.call_id, await handle_request(request))
             await connection.send_when_writable(frame)
         except PadsumError as error:
@@ -223,7 +227,7 @@ async def serve_requests(
 
     async with asyncio.TaskGroup() as calls:
         keepalives = calls.create_task(send_keepalives())
-        with contextlib.suppress(ConnectionClosedError, *_DECODE_ERRORS):
+        with contextlib.suppress(ConnectionClosedError, MemoryError, *_DECODE_ERRORS):
             while True:
                 await slots.acquire()
                 call = calls.create_task(answer_call(_envelope_decoder.decode(await connection.receive())))

@@ -1,5 +1,6 @@
 """The role of the replica that holds a term: it commits entries, admits replicas and keeps the voters current."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -8,7 +9,7 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
 from padsum.replication.machine.handover import Handover, select_successor
-from padsum.replication.machine.ordering import is_outranked, lacks_entry
+from padsum.replication.machine.ordering import is_numbered_before, is_outranked, lacks_entry
 from padsum.replication.machine.recovery import describe_disk_wait, describe_voter_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
 from padsum.replication.records import Ballot, LogPosition, LogRecord
@@ -45,6 +46,8 @@ class LeaderRole:
         self._sequence = self._head_sequence = self._control_sequence = 0
         # For each process that is to be admitted: `_sequence` and a new probe, from when it was first heard.
         self._joins: dict[Incarnation, tuple[int, int]] = {}
+        # For each joiner's work that only its time puts after the recovery: a new probe, from when it was first heard.
+        self._work_probes: dict[tuple[Incarnation, LogPosition], int] = {}
         # How often each replica has been sent the oldest pending record.
         self._attempt_counts: dict[int, int] = {}
 
@@ -195,7 +198,20 @@ class LeaderRole:
             if self._unstored:
                 return None
         is_unrecorded = generation.basis == "forced" and local.last_ballot.generation != generation.number
-        return None if is_unrecorded else False
+        if is_unrecorded:
+            return None
+        if not self._may_precede_recovery(view, report):
+            return False
+        return self._work_probes.get(report.admission_key, math.inf) <= self.confirmed_probe or None
+
+    def _may_precede_recovery(self, view: View, report: Report) -> bool:
+        """Return whether a confirmation of this term would show that the joiner's work precedes the forced recovery.
+
+        See `Report.recovery_counts`. A log with other quorums can have committed entries at any time.
+        """
+        own, work = view.own, report.local.lineage.last_model_entry
+        has_same_quorums = bool(own.recovery_counts) and own.recovery_counts == report.local.replica_counts
+        return has_same_quorums and is_numbered_before(own.local.lineage.recovery, work)
 
     def _get_ballot(self, sequence: int) -> Ballot:
         return Ballot(self._generation.number, self.term, sequence)
@@ -288,6 +304,12 @@ class LeaderRole:
         self._joins = {
             report.incarnation: self._joins.get(report.incarnation) or (self._sequence, self._context.increment_probe())
             for report in joiners
+        }
+        self._work_probes = {
+            report.admission_key: self._work_probes.get(report.admission_key) or self._context.increment_probe()
+            for report in joiners
+            if lacks_entry(view.own.local, report.local.lineage.last_model_entry)
+            and self._may_precede_recovery(view, report)
         }
         self.admissions = {
             report.admission_key: self.admissions.get(report.admission_key, self.head)

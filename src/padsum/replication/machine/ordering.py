@@ -9,9 +9,14 @@ from collections.abc import Iterable, Sequence
 from padsum.replication.messages import EntrySummary, LocalState, Report
 
 
+def is_numbered_before(recovery: EntrySummary, entry: EntrySummary) -> bool:
+    """This alone shows that `entry` is earlier only if no other log can have committed since `recovery`."""
+    return entry.term < recovery.term and entry.max_id <= recovery.max_id
+
+
 def is_loss_accepted(recovery: EntrySummary, entry: EntrySummary) -> bool:
     """Return whether the forced `recovery` is later than `entry`. A wrong clock alone cannot make it so."""
-    return entry.term < recovery.term and entry.max_id <= recovery.max_id and entry.wall_time <= recovery.wall_time
+    return is_numbered_before(recovery, entry) and entry.wall_time <= recovery.wall_time
 
 
 def is_entry_absent(local: LocalState, entry: EntrySummary) -> bool:

@@ -36,6 +36,7 @@ class CatchUp(Struct, frozen=True):
     source_id: int
     position: LogPosition
     is_installation: bool
+    recovery_counts: tuple[int, ...]
 
 
 def _get_candidate_order(etcd_leader_id: str | None, report: Report) -> tuple[bool, int, bool, int, int]:
@@ -50,6 +51,16 @@ def _get_admission(view: View, leader: Report) -> LogPosition | None:
     missing = leader.local.lineage.missing
     is_compared = missing is None or view.has_compared(missing.position)
     return dict(leader.admissions).get(view.own.admission_key) if is_compared else None
+
+
+def _find_recovery_counts(view: View, generation: Generation) -> tuple[int, ...]:
+    """Return `Report.recovery_counts` for a member of the new `generation`."""
+    members = [report for report in view.reports if report.incarnation in generation.members]
+    proposers = (report for report in members if report.replica_id == generation.proposal.proposer_id)
+    if not (counts := next((report.local.replica_counts for report in proposers), ())):
+        return ()
+    is_continued = Quorum(counts).is_reached_by(report for report in members if report.recovery_counts == counts)
+    return counts if generation.basis == "forced" or is_continued else ()
 
 
 class ReplicaMachine:
@@ -78,6 +89,7 @@ class ReplicaMachine:
         # This incarnation never votes in a generation below this one.
         self._min_generation = 0
         self._catch_up: CatchUp | None = None
+        self._recovery_counts: tuple[int, ...] = ()
         self._waiting_for: str | None = "starting"
         self.view = self._build_view(Observation())
 
@@ -90,6 +102,8 @@ class ReplicaMachine:
 
     def poll(self, observation: Observation, now: float) -> list[Effect]:
         self.context.begin_poll(now)
+        if observation.local.replica_counts != self._recovery_counts:
+            self._recovery_counts = ()
         for report in observation.peers:
             self._observe_term(report.generation_number, report.term)
         if self.find_leader(observation.peers) is not None:
@@ -144,6 +158,7 @@ class ReplicaMachine:
     def handle_replaced_log(self) -> None:
         """The log changes outside any operation. To the peers this looks like a restart with another disk."""
         self._incarnation, self._is_trusted = (self._incarnation[0], self._incarnation[1] + 1), False
+        self._recovery_counts = ()
         self._stop_proposing()
         self._stop_voting(self._min_generation)
 
@@ -218,6 +233,7 @@ class ReplicaMachine:
             is_yielding=self.leader is not None and self.leader.handover.is_yielding,
             lacks_voters=self.leader is not None and self.leader.lacks_voters,
             waiting_for=self._waiting_for,
+            recovery_counts=self._recovery_counts,
         )
         roster_ids = frozenset(range(count)) if (count := observation.roster_count) else self._replica_ids
         newest = own if role else max((own, *peers), key=lambda report: report.local.last_ballot)
@@ -308,7 +324,7 @@ class ReplicaMachine:
     def _start_voting(self, catch_up: CatchUp) -> None:
         generation = catch_up.generation
         self._generation, self._term, self.join_index = generation, catch_up.term, catch_up.position.index
-        self._catch_up = None
+        self._catch_up, self._recovery_counts = None, catch_up.recovery_counts
         # The others join as learners. Members that bootstrap together would wait 1 s for each other in turn.
         is_bootstrap = catch_up.is_installation and generation.bootstrap_replica_id == self._replica_id
         self.context.effects.append(effects.RunEtcd(generation, is_bootstrap))
@@ -318,8 +334,11 @@ class ReplicaMachine:
     def _stop_voting(self, min_generation: int, catch_up: CatchUp | None = None) -> None:
         self.resign("a later generation has started")
         self.context.cancel_operations(*self.context.operations)
-        if self._generation is not None:
+        if (generation := self._generation) is not None:
             self.context.effects.append(effects.RunEtcd(None))
+            if generation.basis == "forced" and self.view.own.local.committed.index <= generation.base.index:
+                # The next generation's log may lack this recovery.
+                self._recovery_counts = ()
         self._generation, self._promise, self._min_generation, self._catch_up = None, None, min_generation, catch_up
 
     def _request_missed_commits(self, view: View, leader: Report) -> None:
@@ -352,7 +371,8 @@ class ReplicaMachine:
                 self._incarnation = self._incarnation[0], self._incarnation[1] + 1
                 self._stop_voting(generation.number)
         elif (position := _get_admission(view, leader)) and view.own.local.is_writable:
-            self._stop_voting(generation.number, CatchUp(generation, leader.term, leader.replica_id, position, False))
+            catch_up = CatchUp(generation, leader.term, leader.replica_id, position, False, leader.recovery_counts)
+            self._stop_voting(generation.number, catch_up)
         elif self._generation is not None:
             self._stop_voting(generation.number)
 
@@ -405,12 +425,13 @@ class ReplicaMachine:
         for report in view.reports if self._promise else ():
             generation = report.installing or report.generation
             if generation and generation.proposal == self._promise and self._incarnation in generation.members:
-                self._start_installation(generation)
+                self._start_installation(view, generation)
                 return True
         return False
 
-    def _start_installation(self, generation: Generation) -> None:
-        catch_up = CatchUp(generation, generation.base_term, generation.proposal.proposer_id, generation.base, True)
+    def _start_installation(self, view: View, generation: Generation) -> None:
+        source_id, counts = generation.proposal.proposer_id, _find_recovery_counts(view, generation)
+        catch_up = CatchUp(generation, generation.base_term, source_id, generation.base, True, counts)
         self._stop_proposing()
         self._stop_voting(generation.number, catch_up)
         self._permit = None
@@ -438,7 +459,7 @@ class ReplicaMachine:
             return source.waiting_for or f"coordinator {source.replica_id} is recovering the log"
         proposer = self.proposer = self.proposer or Proposer(self.context)
         if (generation := proposer.poll(view, reports, permit)) is not None:
-            self._start_installation(generation)
+            self._start_installation(view, generation)
         return proposer.wait.reason
 
     def _stop_proposing(self) -> None:
