@@ -41,7 +41,7 @@ class JobLog(RoundStore):
         self.models = {}
 
     def get_round_leadership(self):
-        return SimpleNamespace(commit=self.commit, confirm_term=self.probe_disk)
+        return SimpleNamespace(commit=self.commit, confirm_term=self.probe_disk, run_in_term=lambda call: call)
 
     def require_verified_log(self):
         pass
