@@ -1,20 +1,15 @@
-# `padsum verify` reported violations for a correct deployment
+# `verify` reported violations after a restore, and after a flipped bit
 
-**Found** by an independent test of the monitoring, by a model. With overlapping rounds, 8 of 50 checks of a running deployment
-reported P1, and 53 of 90 copies P3. A prune during the copy gave lost rounds.
+**Found** by an independent test of the backups, by a model.
 
-**Cause.** Any event of a later round was taken as proof that a log was complete for an earlier one, which holds only without
-overlap.
+**Symptom.** After a restore and recovery by the manual: "both saved and abandoned". After one flipped bit in a backup's log: a violation for each later round of that file, or those rounds were skipped.
 
-**Fix.** A hospital's log is complete up to the last version that it saw, or four plans back. A replica is current for a round
-once a later one has ended.
+**Cause.** A restored leader abandons the rounds that were closed at the backup, and the checker reported that before it asked whether a recovery had given the round up.
+The checker's own decoder stopped silently at a frame that the chain check had corrected.
 
-Two more causes were fixed later. *A prune between the copies of `log/` and `blobs/`* is in no copied log. Treating every missing prefix of aggregates as a prune was rejected: it would turn
-a real loss of all aggregates into missing evidence. The check now reads the replica's `progress` after a blob is found missing, since a replica records its prune there before it deletes. A copy without
-that file cannot show a loss before its last checkpoint, which is then missing evidence. A marker file in `blobs/` was considered and dropped, because a copy can also pass it before the prune begins.
-*Rounds that an operator gave up* are those between the last saved round, or the model that the job returned to, and the ID of a forced recovery. They are now counted among the limits, and the log
-of a coordinator that has missed the recovery is not compared with the others.
+**Fix.** A round that was given up is not reported, and neither is an abandonment in an unverified log, which the real log may replace. The checker reads a backup's corrected frames.
+It names a replica's damaged file, and takes no absence from it as proven.
 
-**Limit.** A replica with a full disk may fail to record its prune first, and so can still be reported while it deletes.
+**Cost.** The event of an abandonment has one more field. Records of 0.5.0 lack it, so there a replaced log's abandonment is still reported.
 
-**Tests.** `test_log_that_ends_within_overlapping_rounds_gives_no_violation` and the tests after it in `tests/audit/test_evidence.py`.
+**Tests.** `tests/audit/test_false_violations.py`.

@@ -20,4 +20,4 @@ If the failure has kept the job from adopting a committed entry, its model or ro
 
 **Tests.** A boundary would hide defects from all other tests, so under pytest and in the simulation every exception is fatal, unless a test asks for `job_boundaries`.
 
-**Not covered.** A MemoryError in replication or in other shared state still stops that process. So would an exception in the key allocator's ordering of all jobs.
+**Not covered.** A MemoryError in shared state, other than in a [replica's reads, writes and calls](../bugs/replica-exited-without-memory.md), still stops that process. So would an exception in the key allocator's ordering of all jobs.

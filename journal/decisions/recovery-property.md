@@ -83,5 +83,4 @@ drops a saved round without a later recovery, which the documents rule out. So t
 A fresh seed can therefore fail with the status "that the other lacks". `test_wrong_clocks.py` separates two cases, both of which need a disk whose lost rounds are dated after the recovery and known to no hospital:
 
 - **After a restart of all, it is inherent.** A passing test runs A and B. In both, r precedes the recovery by term and by ID and follows it by time, the replicas wait, and X keeps r.
-- **While the recovered coordinators still run,** as in seed 6123, it is not. That case is a strict expected failure. It costs one more `padsum recover`, which the status advises, and loses no entry;
-  a mistake in either fix would drop saved rounds without an operator.
+- **While the recovered coordinators still run,** as in seed 6123, it is not. That case was a strict expected failure, and has since been [fixed](../bugs/clock-ahead-cost-second-recovery.md) by a stricter form of the second option.
