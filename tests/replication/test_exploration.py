@@ -14,6 +14,7 @@ SEARCHES_BY_BUG = {
     "joiner_drops_its_work": ("with_restored_leader", Bound(0), LOSS),
     "highest_ballot_is_the_newest_log": ("with_restored_leader", Bound(0), LOSS),
     "any_recovery_accepts_later_losses": ("with_forked_logs", Bound(0), LOSS),
+    "restarted_replicas_ignore_the_time": ("with_restarted_recovery", Bound(0), LOSS),
     "recovery_counts_from_its_own_log": ("with_two_recoveries", Bound(0), "a version does not rise"),
     "unconfirmed_entry_needs_no_blob": (
         "with_unconfirmed_version",
@@ -54,6 +55,7 @@ def empty_caches():
         ("with_restored_leader", Bound(1, DISASTER_KINDS, 0)),
         ("with_two_recoveries", Bound(1, ("crash", "force"), 0)),
         ("with_forked_logs", Bound(1, DISASTER_KINDS, 0)),
+        ("with_restarted_recovery", Bound(1, ("crash", "etcd"), 0)),
         ("with_unconfirmed_version", Bound(1, ("damaged_blob", "crash"), 0)),
     ],
 )

@@ -104,6 +104,7 @@ REPLICA_BUGS = {
     "any_recovery_accepts_later_losses": {
         f"{ORDERING}.is_loss_accepted": lambda _, recovery, entry: entry.term < recovery.term
     },
+    "restarted_replicas_ignore_the_time": {"replication.machine.replica._find_recovery_counts": return_constant((3,))},
     "recovery_counts_from_its_own_log": {"replication.machine.proposer.skip_numbers": _count_from_log},
     "unconfirmed_entry_needs_no_blob": {"replication.machine.proposer._build_generation": _skip_blob_check},
     "witnesses_approve_a_log": {

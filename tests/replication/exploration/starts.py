@@ -207,6 +207,26 @@ def start_with_forked_logs():
     return run
 
 
+def start_with_restarted_recovery():
+    """A leader has restarted on a forced recovery. Replica 0 returns with a version that was committed meanwhile."""
+    run, backup = _back_up_and_continue()
+    run.crash_process(0)
+    for key in (1, 2):
+        run.swap_disk(key, "disk", backup)
+    run = _recover_log(run)
+    recovered_disk = run.get_disk(2)
+    for key in REPLICA_IDS:
+        run.swap_disk(key, "disk", backup)
+    run = _commit_version(run.run_until())
+    later_disk = run.get_disk(0)
+    for key in REPLICA_IDS:
+        run.swap_disk(key, "disk", recovered_disk)
+    run = run.run_until()
+    run.swap_disk(0, "disk", later_disk)
+    run.recovery_count = 2
+    return run
+
+
 def start_with_unconfirmed_version():
     """All replicas have restarted while only replica 0 had stored a version."""
     run = start_healthy()
