@@ -8,6 +8,8 @@
 
 **Fix.** The entry that marks a queued job's costs as lost has its model's budget.
 
-**What remains.** A started job already has costs, which no entry can change. If the remaining log has none of its rounds, such a site still counts nothing. So it does for a job without a model, and it does not learn that a job had no privacy.
+A started job already has costs, so [the leader raises its budget afterwards](recovery-left-budgets-out-of-the-log.md).
 
-**Test.** `test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_offered` in `tests/coordinator/test_lost_starts.py`, whose case of a running job is an expected failure.
+**What remains.** Such a site counts nothing for a job without any model or round, and it does not learn that a job had no privacy.
+
+**Test.** `test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_offered` in `tests/coordinator/test_lost_starts.py`.

@@ -11,6 +11,8 @@ To refuse every import that cannot be compared would also refuse a new export wi
 
 **Cost.** One more SHA-256 for each new DICOM file, and about 30 bytes in its row.
 
-**What remains.** Rows of 0.5.0 have no such digest, and a deleted cache has no rows. An import with the earlier backbone, before that with the new one, is still checked.
+**Test.** `test_permuted_pseudonyms_are_refused_with_another_backbone` in `tests/datasets/test_patient_hashes.py`.
 
-**Test.** `test_permuted_pseudonyms_are_refused_with_another_backbone` in `tests/datasets/test_patient_hashes.py`, whose case without a cache is an expected failure.
+**Without the cache.** The pixels link nothing if the cache is deleted, the data are embeddings, or 0.5.0 has imported the files. Then the import compares each common ID's findings and sex, which every release has stored,
+and refuses if they disagree in over three quarters as many cases as shuffled IDs would. A digest in the data set would have covered only the first case. With fewer than three expected disagreements it decides nothing.
+The same patients with wholly unrelated findings and a new backbone are refused too, until they are imported with the earlier one. The test is `test_shuffled_pseudonyms_of_new_embeddings_are_refused_and_corrected_labels_are_not`.

@@ -30,6 +30,24 @@ so the fixed list applies only where nothing was possible before.
 - **A new release goes before a repeat** while three quarters of the sites have confirmed none. It needs no particular site.
 - **A repeat is charged like a new statistic.** The log may have lost the first round's cost, and "every closed round is charged" stays true. A job that reuses a statistic leaves as much unspent, so no accuracy is lost.
 
+## A spoiled upload, or a site that is gone
+
+**An accident is now caught at the site.** It applies the leader's test of a sum to its own integers before it stores them, and otherwise computes again. Damage after that is not in the stored integers, which a repeat sends.
+In 80 honest uploads with 8 to 512 features, 3 or 14,000 patients and four settings of privacy, the highest ratio to the bound was 0.975. `test_site_withholds_an_upload_that_would_spoil_the_statistic` shows the fix.
+
+**A second sum cannot help a small federation.** Let the first sum S have the list L, and let site g be gone or have sent known garbage. No site can rule out that S was unmasked.
+A second sum S' over L' gives S - S', the sum over the sites on only one list. It is as safe as a first release only if that has 10 honest sites, and so has L'.
+Without new members, that needs 20 honest sites on L. New noise and a new charge protect the patients, but not the case mix of g, which S - S' has with only 1.4 times the noise.
+If g sends correct values instead of its garbage, S - S' is exactly that site's.
+
+| Option | Verdict |
+|---|---|
+| Other patients at each site | The case mixes are the same, and still cancel. |
+| Secret random weights per site | S - S' then covers about half of the sites, but only on average, so the bound of 5 sites is lost. |
+| Holders attest that they have never responded | Safe, but it covers only an outage between the confirmations and the first responses, and needs a durable write before each response. |
+| Any list that omits 10 + T sites of L | Unsafe: two disjoint such lists and S can together isolate one site. |
+| A fixed group of 10 + T sites of L never uploads again, and the others form a new cohort | Appears safe, and would serve rosters of about 30 or more, with the noisier statistic of a smaller cohort. It needs a second kind of release in plans, models and `statistics.json`, and a new proof. Not built. |
+
 ## Wrong guesses
 
 The statistic was first to be a field of `Status`. An aggregator takes 256 KiB per message outside a round, and the statistic of 16,384 features has 8.5 MB, so it goes in parts.

@@ -14,10 +14,15 @@
 Before a rehearsal's first round there are fewer than ten copies, so another ID's job counts only once it has closed a round or ended, or all other IDs have left. Two daemons of one federation that both join a job before
 its first round are two hospitals with the same patients, for whom the guarantee has the factor k².
 
+That kept a late hospital out of a job if fewer than ten shared its data set, which 0.5.0 had allowed. It now joins a job that two other IDs have open, unless they are a bundle and its declared successor.
+An empty file beside the copy marks a successor. With one other ID, the files equal those that a spare bundle finds, so the budget decides. The test is `test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set`.
+
 ## Two admissions at once
 
 A file lock would order them, but a paused daemon would then block all hospitals of a rehearsal. Each daemon instead reads, writes its admission, and reads again, so at least one of two sees the other.
-If both write between the other's reads, and the budget covers only one, the site refuses both until one is stopped.
+If both write between the other's reads, and the budget covers only one, the site at first refused both until one was stopped. Now a daemon closes its own account, which has no upload yet, if the other job has a lower ID or has been charged.
+The two conditions exclude each other. Withdrawing the admission instead would let that job run later, but the other ledger has already stored it, and copies merge only forwards.
+A daemon that has restarted since its admission cannot rule out an upload, and does not yield. The test is `test_one_of_two_simultaneous_admissions_holds`.
 
 ## Whose job it is
 

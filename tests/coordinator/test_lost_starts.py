@@ -17,9 +17,9 @@ from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered, RosterC
 from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import sign_roster
 from tests.coordinator.test_job_control import list_statuses, report_budgets, set_status, update_job, wait_for_statuses
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.statuses import create_status
 from tests.support.terms import HOSPITAL_COUNT, POLICY, SIGNER, MemoryLog, run_term, start_job
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture(autouse=True)
@@ -111,16 +111,7 @@ async def test_lost_costs_of_a_queued_job_name_its_cohort_for_the_sites_with_old
     assert [bool(costs.select_site_costs([key]).costs) for key in (11, 12)] == [cluster_version >= 2, False]
 
 
-@pytest.mark.parametrize(
-    "status",
-    [
-        "queued",
-        pytest.param(
-            "running",
-            marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a closed round logs its budget"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("status", ["queued", "running"])
 async def test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_offered(status):
     async with run_term(memory_log := MemoryLog(), max_active_jobs=1) as control:
         models = {"running": await start_job(control), "queued": await start_job(control)}
@@ -130,12 +121,12 @@ async def test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_of
     memory_log.witnessed_job_ids = {models["queued"].job_id}
     async with run_term(memory_log, max_active_jobs=1) as control:
         await wait_for_statuses(control, "stopped", "stopped")
+        await wait_until_async(lambda: memory_log.state.privacy_costs.jobs[models[status].job_id].budget)
 
     costs = memory_log.state.privacy_costs.jobs[models[status].job_id].select_site_costs([0])
     account = JobAccount().add_logged_costs(costs, has_all_charges=False)
     assert account.state == "uncertain"
-    with mark_known_issue():
-        assert account.spent_cost == models[status].progress.budget > 0
+    assert account.spent_cost == models[status].progress.budget > 0
 
 
 @pytest.mark.parametrize(("reporting_count", "expected_state"), [(0, "lost"), (HOSPITAL_COUNT, "closed")])

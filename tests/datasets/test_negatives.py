@@ -176,3 +176,11 @@ def test_site_refuses_a_job_whose_own_data_has_one_of_its_positive_sources_as_ne
     cells = ["pneumonia", "consolidation"]
     job_map = get_job_fields(import_site(tmp_path, cells, other_findings="negative")).get("label_map", {})
     assert find_refusal(import_site(tmp_path, cells, "consolidation,pneumonia"), job_map)
+
+
+def test_site_refuses_a_job_in_which_one_of_its_positive_sources_is_a_separate_label(tmp_path):
+    rows, labels = "consolidation,consolidation\nconsolidation,pneumonia", ("consolidation", "pneumonia")
+    dataset = import_site(tmp_path, ["pneumonia", "consolidation"], rows, label_names=labels)
+    assert "separate label in the job" in (find_refusal(dataset, {}) or "")
+    assert find_refusal(dataset, {}, cluster_version=1) is None
+    assert find_refusal(dataset, get_job_fields(dataset)["label_map"]) is None

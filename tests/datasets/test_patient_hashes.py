@@ -137,23 +137,14 @@ def test_new_pseudonyms_in_dicom_headers_are_refused_with_another_backbone(tmp_p
     assert import_dicom_files(tmp_path, bundle) == hashes
 
 
-@pytest.mark.parametrize(
-    "has_cache",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing links the two imports"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_cache", [True, False])
 def test_permuted_pseudonyms_are_refused_with_another_backbone(tmp_path, bundle, monkeypatch, has_cache):
     hashes = import_dicom_files(tmp_path, bundle)
     replace_backbone(monkeypatch, "second")
     if not has_cache:
         (tmp_path / "dataset/cache.sqlite").unlink()
     for _ in range(2):  # The second attempt decodes no image.
-        with pytest.raises(DataError, match="not stable: 6 of the 6 images"):
+        with pytest.raises(DataError, match="not stable: 6 of the 6 images" if has_cache else "other findings"):
             import_dicom_files(tmp_path, bundle, id_shift=1)
     assert import_dicom_files(tmp_path, bundle, StudyDescription="second export") == hashes
 
@@ -192,3 +183,19 @@ def test_invalid_declaration_is_refused_before_the_import(tmp_path, bundle):
     with pytest.raises(ConfigError, match="restore it, or delete it"):
         import_patients(directory, range(30), bundle)
     assert not directory.exists()
+
+
+@pytest.mark.parametrize("prevalence", [0.05, 0.5, 0.9])
+def test_shuffled_pseudonyms_of_new_embeddings_are_refused_and_corrected_labels_are_not(tmp_path, bundle, prevalence):
+    def import_embeddings(name, patient_ids, labels):
+        embeddings = generator.normal(size=(len(labels), 8))
+        np.savez(tmp_path / "mass.npz", embeddings=embeddings, labels=labels, patient_ids=patient_ids)
+        api.import_data(tmp_path / "mass.npz", tmp_path / "dataset", backbone=name, stable_patient_ids=bundle)
+
+    generator = np.random.default_rng(0)
+    labels = (generator.random(400) < prevalence).astype(int)
+    import_embeddings("embeddings:first", np.arange(400), labels)
+    with pytest.raises(DataError, match="the same IDs have other findings"):
+        import_embeddings("embeddings:second", generator.permutation(400), labels)
+    labels[:8] ^= 1
+    import_embeddings("embeddings:second", np.arange(400), labels)

@@ -170,9 +170,11 @@ def test_rehearsal_that_starts_slowly_releases_the_budget_of_a_running_site(load
 
 def test_tenth_hospital_of_a_rehearsal_joins_a_job_that_has_a_round(load_site):
     model = (log := CostLog()).start_job(JOB)
-    for hospital_id in range(9):
-        start_daemon(load_site("rehearsal", hospital_id), log).reserve_round(model.progress)
+    start_daemon(load_site("rehearsal", 0), log).reserve_round(model.progress)
     log.close_round(model)
+    for hospital_id in range(1, 9):
+        (daemon := start_daemon(load_site("rehearsal", hospital_id), log)).refresh_ledger("default")
+        daemon.ledger.store_changes()
     (late := start_daemon(config := load_site("rehearsal", 9), log)).refresh_ledger("default")
     with pytest.raises(JobRefusedError, match="another hospital ID"):
         late.reserve_round(model.progress)
@@ -184,35 +186,56 @@ def test_tenth_hospital_of_a_rehearsal_joins_a_job_that_has_a_round(load_site):
     assert not late.refresh_ledger("default") and late.ledger.get_lifetime_cost() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spare bundle finds the same copies")
-def test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set(load_site):
+@pytest.mark.parametrize(
+    "early_count",
+    [
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="a spare bundle finds the same copy")
+        ),
+        2,
+        3,
+        9,
+    ],
+)
+def test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set(load_site, early_count):
     model = (log := CostLog()).start_job(JOB)
-    for hospital_id in range(3):
+    for hospital_id in range(early_count):
         start_daemon(load_site("rehearsal", hospital_id), log).reserve_round(model.progress)
     log.close_round(model)
-    late = start_daemon(load_site("rehearsal", 3), log)
-    try:
-        late.reserve_round(model.progress)
-    except JobRefusedError as error:
-        assert "another hospital ID" in str(error)
-        pytest.fail("the late hospital refuses the job")
+    (late := start_daemon(load_site("rehearsal", early_count), log)).reserve_round(model.progress)
+    assert late.ledger.get_lifetime_cost() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="each daemon reads the other's admission after its own")
-def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch):
-    daemons = first, second = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]
-    models = [create_model(JOB) for _ in daemons]
+def test_second_spare_bundle_takes_no_succession_for_a_rehearsal(load_site):
+    model, config = (log := CostLog()).start_job(JOB), load_site("first", 10)
+    for item in (load_site("first", 3), replace(config, learning=replace(config.learning, former_hospital_ids=(3,)))):
+        start_daemon(item, log).reserve_round(model.progress)
+        log.close_round(model, participant_ids=(item.hospital_id,))
+    with pytest.raises(JobRefusedError, match="another hospital ID"):
+        start_daemon(load_site("first", 11), log).reserve_round(model.progress)
+
+
+@pytest.mark.parametrize("charged_index", [None, 0, 1])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch, order, charged_index):
+    daemons = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]
+    models = sorted((create_model(JOB) for _ in daemons), key=lambda model: model.job_id)
     with monkeypatch.context() as patch:
         for daemon, model in zip(daemons, models, strict=True):
             patch.setattr(daemon.ledger, "refresh_copies", lambda *_: None)
             daemon.reserve_round(model.progress)
-    assert all(daemon.refresh_ledger("default") for daemon in daemons)
-    try:
-        first.reserve_round(models[0].progress)
-    except JobRefusedError:
-        first.ledger.store_changes()
-        second.refresh_ledger("default")
-        second.reserve_round(models[1].progress)
+    if charged_index is not None:
+        daemons[charged_index].charge_upload(models[charged_index].progress)
+    for index in order * 3:
+        daemons[index].refresh_ledger("default")
+        daemons[index].ledger.store_changes()
+    index = charged_index or 0
+    daemons[index].reserve_round(models[index].progress)
+    daemons[index].charge_upload(models[index].progress)
+    with pytest.raises(JobRefusedError, match="at the same moment"):
+        daemons[1 - index].reserve_round(models[1 - index].progress)
+    with pytest.raises(PadsumError, match="not reserved"):
+        daemons[1 - index].charge_upload(models[1 - index].progress)
 
 
 def test_running_daemons_of_two_federations_share_the_lifetime_budget(load_site):

@@ -71,13 +71,15 @@ def test_forced_recovery_names_the_sites_that_a_lost_round_may_list(cluster_vers
     assert (b"lost_cohort_ids" in msgspec.msgpack.encode(costs)) == (cluster_version > 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovered roster lacks a site enrolled after it")
-def test_forced_recovery_names_a_site_whose_enrollment_it_has_lost():
+@pytest.mark.parametrize("has_later_round", [False, True])
+def test_forced_recovery_names_a_site_whose_enrollment_it_has_lost(has_later_round):
     state = extend_log(queue_large_jobs([], 2), log.LogRecovered(200, is_forced=True))
+    if has_later_round:
+        state = finish_job(extend_log(state, log.RoundsReserved(201, 100), add_job("b2")), "b2", 201)
     hospitals = (Member(0, "hospital-0", SIGNER.public_key),)
     lost_roster = replace(ROSTER, version=2, hospitals=hospitals, next_hospital_id=1, cluster_version=2)
     state = extend_log(state, log.RosterChanged(sign_roster(lost_roster, SIGNER)))
-    assert state.privacy_costs.select_site_costs([0])[JOB_ID].costs
+    assert bool(state.privacy_costs.select_site_costs([0])[JOB_ID].costs) != has_later_round
 
 
 def change_status(state, job_id, status):

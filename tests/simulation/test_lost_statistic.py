@@ -156,8 +156,7 @@ def test_later_job_gets_a_statistic_although_a_listed_site_never_returns():
     StatisticSimulation().run(run_faults)
 
 
-@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a repeat has the stored garbage again")
-def test_later_job_gets_a_statistic_although_one_upload_was_garbage(monkeypatch):
+def spoil_first_upload(monkeypatch):
     call_numbers = itertools.count()
 
     def spoil_first_release(encode, contributor, contribution, model, encoding, *arguments):
@@ -167,6 +166,21 @@ def test_later_job_gets_a_statistic_although_one_upload_was_garbage(monkeypatch)
         return symbols
 
     plant_wrappers(monkeypatch, {"learning.contributor.Contributor.encode": spoil_first_release})
+
+
+def test_site_withholds_an_upload_that_would_spoil_the_statistic(monkeypatch):
+    def run_faults(simulation):
+        assert simulation.wait_for_model(1).has_statistic and len(simulation.list_closed_releases()) == 1
+        simulation.is_operator_idle = False
+
+    spoil_first_upload(monkeypatch)
+    StatisticSimulation().run(run_faults)
+
+
+@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a second sum would reveal the site's values")
+def test_later_job_gets_a_statistic_although_a_site_has_sent_garbage_on_purpose(monkeypatch):
+    spoil_first_upload(monkeypatch)
+    monkeypatch.setattr("padsum.learning.contributor._check_release", lambda *_: None)
     StatisticSimulation().run(require_statistic_in_second_job)
 
 

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 from padsum.coordinator import lost_starts, requests
 from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
+from padsum.coordinator.earlier_cohorts import check_earlier_cohorts
 from padsum.coordinator.last_models import serve_last_models
+from padsum.coordinator.lost_budgets import log_lost_budgets
 from padsum.coordinator.models import copy_logged_costs, summarize_job
 from padsum.coordinator.requests import JobEndedError, JobStateError
 from padsum.coordinator.restrictions import log_restrictions
@@ -70,6 +72,7 @@ class JobControl:
         changes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(log_restrictions(self.term, self._is_log_verified))
+            tasks.create_task(log_lost_budgets(self.term, self._is_log_verified))
             tasks.create_task(serve_last_models(self.term, self._archive))
             while True:
                 changes = {job_id: task for job_id, task in changes.items() if not task.done()}
@@ -106,6 +109,8 @@ class JobControl:
         signed_job = model.progress.signed_job
         number = (signed_job and signed_job.decode_statement().job_number) or await self.reserve_number()
         try:
+            roster_ids, costs = self.term.leader.sessions.roster.hospital_ids, self.term.leader.state.privacy_costs
+            await check_earlier_cohorts(model.job, roster_ids, costs, self._archive)
             warnings, notes = await self._admission.check_start(model, request.schedule)
         except ConfigError as error:
             self._reserved_number -= number == self._reserved_number and not request.is_dry_run

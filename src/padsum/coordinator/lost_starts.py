@@ -7,6 +7,7 @@ See journal/decisions/queued-jobs-after-recovery.md.
 
 from collections.abc import Set
 
+from padsum.learning.progress import JobProgress
 from padsum.masking.policy import Policy
 from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.leader.machine import Leader
@@ -73,6 +74,13 @@ def describe_awaited_hospitals(leader: Leader, policy: Policy, job_id: str) -> s
         f"for {count} more of its hospitals to connect and show that it has not; start them, or run `padsum job stop`, "
         "and start it as a new job"
     )
+
+
+def find_reported_budget(leader: Leader, progress: JobProgress) -> float:
+    """Return the highest budget that a hospital has admitted for a revision after `progress`, or 0."""
+    admissions = filter(None, (report.lost_budgets.get(progress.job_id) for report in leader.sessions.budgets.values()))
+    logged_budget = leader.state.privacy_costs.jobs.get(progress.job_id, JobCosts()).reported_budget or 0.0
+    return max([logged_budget, *(budget for revision, budget in admissions if revision > progress.revision)])
 
 
 def build_lost_costs(state: LogState, job_id: str, budget: float = 0.0) -> CostsMigrated:

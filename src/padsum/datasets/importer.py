@@ -26,6 +26,7 @@ from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, cho
 from padsum.datasets.label_map import read_label_map
 from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.patient_hashes import PatientSecret, check_stable_ids, load_earlier_import
+from padsum.datasets.patient_traits import collect_traits
 from padsum.datasets.policy import Selection
 from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
 from padsum.datasets.source import UNASSIGNED_SPLIT, Source, SourceOptions
@@ -136,8 +137,9 @@ def import_dataset(
 
         order = np.argsort(report.patient_indices, kind="stable")
         if earlier is not None and patients is not None:
+            traits = collect_traits(report.label_names, report.labels, report.attributes)
             check_stable_ids(
-                output_directory, earlier, identity, patients, report.digests, cache, source.has_dicom_file
+                output_directory, earlier, identity, patients, report.digests, cache, source.has_dicom_file, traits
             )
         batches_by_split = {
             name: map(read_examples, iterate_row_batches(order[report.split_indices[order] == index]))

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final
@@ -12,7 +13,18 @@ from numpy.typing import NDArray
 
 from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX
 from padsum.datasets.cache import EmbeddingCache
-from padsum.datasets.dataset import SPLIT_NAMES, DataError, compute_feature_digest, map_array, read_manifest
+from padsum.datasets.dataset import (
+    ATTRIBUTE_NAMES,
+    MISSING_LABEL,
+    SPLIT_NAMES,
+    UNKNOWN_ATTRIBUTE,
+    DataError,
+    DatasetManifest,
+    compute_feature_digest,
+    map_array,
+    read_manifest,
+)
+from padsum.datasets.patient_traits import Traits, are_traits_unrelated, collect_traits
 from padsum.datasets.splits import compute_spelling_key, list_padded_spellings
 from padsum.datasets.writer import iterate_row_batches
 
@@ -39,10 +51,11 @@ class HashedPatients:
 
 @dataclass(frozen=True)
 class EarlierImport:
-    """`pairs` has the digest of each readable row's features, and its patient's hash."""
+    """`pairs` has the digest of each readable row's features, and its patient's hash. `traits` has those rows too."""
 
     backbone: str
     pairs: list[tuple[bytes, int]] = field(repr=False)
+    traits: Traits = field(default_factory=dict, repr=False)
 
 
 @dataclass(frozen=True)
@@ -85,6 +98,7 @@ def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Ea
         # A damaged row only fails to match, so the others are compared although the checksum is wrong.
         manifest = msgspec.structs.replace(manifest, checksums={})
         pairs: list[tuple[bytes, int]] = []
+        parts: list[Traits] = []
         for split in SPLIT_NAMES:
             try:
                 features, hashes = (
@@ -95,7 +109,9 @@ def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Ea
             else:
                 digests = (compute_feature_digest(row.tobytes()) for row in np.asarray(features))
                 pairs += zip(digests, hashes.tolist(), strict=True)
-        return EarlierImport(manifest.backbone, pairs)
+                parts.append(_read_traits(directory, manifest, split))
+        traits = {name: np.concatenate([part[name] for part in parts]) for name in (parts[0] if parts else ())}
+        return EarlierImport(manifest.backbone, pairs, traits)
     notes.append(
         "The earlier import had another bundle's patient secret, so its jobs count for all patients of this one. "
         "If you still have that secret, copy it into this bundle and import again."
@@ -103,6 +119,17 @@ def load_earlier_import(directory: Path, secret_id: str, notes: list[str]) -> Ea
         else "The earlier import had --stable-patient-ids. Without it, all jobs count for all patients of this one."
     )
     return None
+
+
+def _read_traits(directory: Path, manifest: DatasetManifest, split: str) -> Traits:
+    """The values of a missing or unreadable array are unknown."""
+    row_count = manifest.example_counts[split]
+    labels = np.full((row_count, len(manifest.label_names)), MISSING_LABEL, np.int8)
+    attributes = np.full((row_count, len(ATTRIBUTE_NAMES)), UNKNOWN_ATTRIBUTE, np.int8)
+    with suppress(DataError):
+        labels = map_array(directory, manifest, split, "labels")
+        attributes = map_array(directory, manifest, split, "attributes") if manifest.attribute_names else attributes
+    return collect_traits(manifest.label_names, labels, attributes)
 
 
 def check_stable_ids(
@@ -113,11 +140,13 @@ def check_stable_ids(
     content_digests: NDArray[np.uint8],
     cache: EmbeddingCache,
     has_dicom_file: Callable[[], bool],
+    traits: Traits,
 ) -> None:
     """Raise DataError if most images that `earlier` has too have another patient ID now. A few may be corrections.
 
     An image is recognized by its features under any backbone in `cache`. That links two backbones by a file's content,
     which a new ID in a DICOM header changes, or by that file's pixels, unless a release up to 0.5.0 has embedded it.
+    If no image can be recognized, the patients' `traits` are compared.
     """
     hashes_by_features: dict[bytes, set[int]] = {}
     for digest, value in earlier.pairs:
@@ -150,4 +179,12 @@ def check_stable_ids(
             f"nothing was imported, because the patient IDs may not be stable: {directory} has none of them, and its "
             f"images of backbone={earlier.backbone!r} cannot be compared with these; export the same IDs, or omit "
             "--stable-patient-ids. If all patients are new, import them into a new directory, and copy ledgers/ there"
+        )
+    earlier_hashes = np.array([value for _, value in earlier.pairs], np.uint64)
+    if are_traits_unrelated(earlier_hashes, earlier.traits, patients.hashes[patients.indices, 0], traits):
+        raise DataError(
+            f"nothing was imported, because the patient IDs may not be stable: the images of {directory} with "
+            f"backbone={earlier.backbone!r} cannot be compared with these, and the same IDs have other findings or "
+            "another sex there; export the same IDs, import with the earlier backbone first, or omit "
+            "--stable-patient-ids"
         )

@@ -148,5 +148,18 @@ def describe_unlisted_source(
     return None
 
 
+def describe_relabeled_source(selection: Selection, job_selection: Selection, labels: Collection[str]) -> str | None:
+    """Return one of the job's `labels` that only the data set's map makes positive for another of them."""
+    label_keys, job_keys = set(map(get_name_key, labels)), set(map(get_name_key, job_selection.label_map))
+    for source, names in selection.label_map.items():
+        is_job_label = (key := get_name_key(source)) in label_keys - job_keys
+        if is_job_label and not (label_keys - {key}).isdisjoint(map(get_name_key, names)):
+            return (
+                f"the data set's --label-map has {list(names)} for {source!r}, which is a separate label in the job; "
+                "import it again without that row, or add the row to job.label_map"
+            )
+    return None
+
+
 def format_options(values: dict[str, str]) -> str:
     return " ".join(f"--{name} {value}" for name, value in values.items())

@@ -6,7 +6,7 @@ The lifetime budget belongs to the patients, so a bundle takes over every ledger
 import logging
 import os
 import threading
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Collection, Container, Mapping, Set
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -34,8 +34,9 @@ logger = logging.getLogger(__name__)
 class _CopyWriter:
     """This hospital's copy in one data set."""
 
-    def __init__(self, reader: CopyReader, copy: DatasetCopy) -> None:
+    def __init__(self, reader: CopyReader, copy: DatasetCopy, is_successor: bool) -> None:
         self.reader = reader
+        self._is_successor = is_successor
         self.copy = copy
         self._directory = reader.directory
         self._lock = threading.Lock()
@@ -50,6 +51,8 @@ class _CopyWriter:
                 return
             try:
                 create_directory(self._directory)
+                if self._is_successor and not path_exists(path := self._directory / copy.successor_marker_name):
+                    write_durably(path, b"")
                 ledger.selections.copy_selections(ledger.list_selection_ids(), self._directory)
                 write_durably(self._directory / copy.file_name, encode_with_checksum(copy, msgspec.json))
             except OSError as error:
@@ -98,16 +101,17 @@ class _CoveringLedger(PrivacyLedger):
         ]
         for copy in (own, *former_copies):
             self.merge_accounts(copy.jobs)
-        self._merge_copies(own, copies, (), Membership())
-        self._writers.setdefault(dataset_directory, _CopyWriter(reader, own)).copy = own
+        self._merge_copies(reader, own, copies, frozenset(), Membership())
+        self._writers.setdefault(dataset_directory, _CopyWriter(reader, own, bool(known_ids))).copy = own
         return {copy.hospital_id for copy in former_copies}
 
     def list_covered_datasets(self) -> list[str]:
         return list(self._named_writers)
 
-    def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
+    def refresh_copies(self, name: str, started_job_ids: Set[str], membership: Membership) -> None:
         if (writer := self._named_writers.get(name)) is not None:
-            self._merge_copies(writer.copy, writer.reader.read_other_copies(), started_job_ids, membership)
+            copies = writer.reader.read_other_copies()
+            self._merge_copies(writer.reader, writer.copy, copies, started_job_ids, membership)
             self._release_rehearsal_jobs(writer.reader.rehearsal_ids, writer.copy.federation_id)
 
     def list_foreign_jobs(self) -> Collection[str]:
@@ -144,17 +148,25 @@ class _CoveringLedger(PrivacyLedger):
                 writer.store_accounts(self)
 
     def _merge_copies(
-        self, own: DatasetCopy, copies: list[DatasetCopy], started_job_ids: Container[str], membership: Membership
+        self,
+        reader: CopyReader,
+        own: DatasetCopy,
+        copies: list[DatasetCopy],
+        started_job_ids: Set[str],
+        membership: Membership,
     ) -> None:
         """The hospitals of a rehearsal admit each job before its first round, which is no cost to one another."""
         former_ids = {*self.former_hospital_ids, *self._config.learning.former_hospital_ids}
         peer_ids = {copy.hospital_id for copy in copies if copy.federation_id == own.federation_id} - former_ids
         have_peers_left = bool(membership.hospital_ids) and peer_ids.isdisjoint(membership.hospital_ids)
+        peer_copies = [
+            item for item in copies if item.federation_id == own.federation_id and item.hospital_id in peer_ids
+        ]
+        started_job_ids = started_job_ids - reader.list_rehearsed_jobs(peer_copies)
         with self._lock:
             earlier = {
                 job_id: self.get_account(job_id)
-                for copy in copies
-                if copy.federation_id == own.federation_id and copy.hospital_id in peer_ids
+                for copy in peer_copies
                 for job_id, account in copy.jobs.items()
                 if account.state == "open" and self.get_account(job_id).state == "seen"
             }

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from collections.abc import Collection
 from pathlib import Path
 from typing import Final
 
@@ -16,6 +17,7 @@ from padsum.storage import list_directory
 
 # Every round lists at least this many hospitals, and each has written its copy before its upload.
 MIN_REHEARSAL_SIZE: Final = MIN_HONEST_PARTICIPANTS
+_SUCCESSOR_SUFFIX: Final = ".successor"
 
 
 class DatasetCopy(StoredLedger, forbid_unknown_fields=True):
@@ -28,6 +30,11 @@ class DatasetCopy(StoredLedger, forbid_unknown_fields=True):
     @property
     def file_name(self) -> str:
         return f"{self.federation_id}-hospital-{self.hospital_id}.json"
+
+    @property
+    def successor_marker_name(self) -> str:
+        """That empty file exists if the hospital has former IDs. A new field would keep 0.5.0 from reading the copy."""
+        return f"{self.federation_id}-hospital-{self.hospital_id}{_SUCCESSOR_SUFFIX}"
 
     def precedes(self, other: "DatasetCopy") -> bool:
         """Return whether `other` has an ID that the same federation has issued after this hospital's first use."""
@@ -61,6 +68,21 @@ class CopyReader:
         self.rehearsal_ids |= {key for key, count in pair_counts.items() if count + 1 >= MIN_REHEARSAL_SIZE}
         own_name = self._empty_copy.file_name
         return [copy for copy in copies if copy.federation_id not in self.rehearsal_ids and copy.file_name != own_name]
+
+    def list_rehearsed_jobs(self, peer_copies: Collection[DatasetCopy]) -> set[str]:
+        """Return the open jobs that two hospitals of `peer_copies` have admitted, neither as the other's successor.
+
+        A spare bundle joins a started job only as a successor, so those two have run side by side.
+        """
+        markers = {path.name for path in list_directory(self.directory, f"*{_SUCCESSOR_SUFFIX}")} if peer_copies else ()
+        counts = Counter(
+            job_id
+            for copy in peer_copies
+            if copy.successor_marker_name not in markers
+            for job_id, account in copy.jobs.items()
+            if account.state == "open"
+        )
+        return {job_id for job_id, count in counts.items() if count > 1}
 
 
 def merge_foreign_account(other: JobAccount, own: JobAccount) -> JobAccount:

@@ -16,6 +16,7 @@ from padsum.datasets.earlier_imports import (
 )
 from padsum.datasets.policy import (
     describe_policy_difference,
+    describe_relabeled_source,
     describe_selection_conflict,
     describe_unlisted_source,
     has_labels_from_records,
@@ -139,6 +140,8 @@ def check_negatives(progress: JobProgress, dataset: Dataset | None) -> None:
     conflict = describe_unlisted_source(dataset.selection, job.selection, job.labels, job.kind == "count")
     if has_unreported_negatives(dataset) or (conflict and has_unconfirmed_negatives(dataset)):
         raise JobRefusedError(f"{describe_dataset(job.dataset)} {UNCONFIRMED_NEGATIVES_MESSAGE}")
+    if job.label_policy and progress.format_version >= 7:  # Only a job from a data set states what its labels mean.
+        conflict = conflict or describe_relabeled_source(dataset.selection, job.selection, job.labels)
     if conflict:
         raise JobRefusedError(conflict)
 

@@ -261,6 +261,8 @@ class Contributor:
         """Like `encode`, and durably store new integers, so that a later round can repeat their sum."""
         round_encoding, progress = plan.encoding or b"", model.progress
         symbols = self.encode(contribution, model, round_encoding, plan.policy.min_honest_participants, plan.plan_hash)
+        if not progress.repeated_release:
+            _check_release(symbols, model, round_encoding, plan.policy.min_honest_participants)
         if progress.can_restore_statistic and not progress.repeated_release:
             column_count = cast(CenteringLayout, encoding.build_statistic_layout(progress)).column_count
             sender_ids = pack_ids(plan.layout.contributor_ids)
@@ -445,6 +447,13 @@ class Contributor:
             self._pending_actions[False] = partial(feedback.discard_update, earlier_values)
         values = np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values)))
         return quantize(append_signal(job, values, signal))
+
+
+def _check_release(symbols: NDArray[np.int8], model: GlobalModel, round_encoding: bytes, honest_count: int) -> None:
+    """Apply the test of a sum to one upload, since a spoiled release is final. No records can make it fail."""
+    quantizer = model.build_quantizer(round_encoding, honest_count)
+    if encoding.compute_norm_ratio(model.progress, quantizer, symbols.astype(np.int32), 1) > 1:
+        raise PadsumError("the values for the feature statistic are implausible, and are computed again")
 
 
 def _get_feedback_id(model: GlobalModel, selection_id: str) -> str:

@@ -5,7 +5,7 @@ closed rounds, saved or abandoned, are all that a job has released. learning.pri
 """
 
 from collections.abc import Collection, Mapping
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +15,9 @@ Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 JobId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]
 # A "closed" job has no further round. Neither has a "lost" one, but a forced recovery may have lost some of its rounds.
 CostState = Literal["open", "closed", "lost"]
+
+# From this cluster version on, the log adds cohorts and budgets to the costs of "lost" jobs.
+LOST_COSTS_CLUSTER_VERSION: Final = 2
 
 # A site reports an import ID for each job: the revision of its data set, and after this separator a random token if
 # the job reads a selection of that import's patients.
@@ -74,10 +77,11 @@ class SiteCosts(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
 
 class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`budget` is the highest of any closed round, and 0 for a job without privacy.
+    """`budget` is the highest of any closed round or of a "lost" job's model, and 0 for a job without privacy.
 
     `import_ids` are those of the job's state, which the log drops once the job has ended. `lost_cohort_ids` are the
-    hospitals that a round may have listed which a forced recovery has lost. That field needs cluster version 2.
+    hospitals that a round may have listed which a forced recovery has lost. `reported_budget` is the highest that
+    a hospital has admitted for a lost revision; it is unsigned, so no site counts it. Both need cluster version 2.
     """
 
     state: CostState = "open"
@@ -85,6 +89,11 @@ class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     splits: dict[Split, SplitCosts] = {}
     import_ids: dict[int, tuple[str, ...]] = {}
     lost_cohort_ids: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    reported_budget: Amount | msgspec.UnsetType = msgspec.UNSET
+
+    def raise_budgets(self, other: "JobCosts") -> "JobCosts":
+        reported_budget = max(self.reported_budget or 0.0, other.reported_budget or 0.0)
+        return replace(self, budget=max(self.budget, other.budget), reported_budget=reported_budget or msgspec.UNSET)
 
     def select_site_costs(self, hospital_ids: Collection[int]) -> SiteCosts:
         costs = {split: cost for split, item in self.splits.items() if (cost := item.get_site_cost(hospital_ids))}

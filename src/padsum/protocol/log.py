@@ -154,7 +154,7 @@ class CostsMigrated(BaseBody, frozen=True):
     """Adds the costs of jobs that have none in the log.
 
     Those are the jobs of releases up to 0.4.0, whose models carry their costs, and queued ones that may have run in the
-    entries that a forced recovery has lost.
+    entries that a forced recovery has lost. From cluster version 2 on, it also raises the budgets of "lost" jobs.
     """
 
     privacy_costs: PrivacyCosts

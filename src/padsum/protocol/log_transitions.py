@@ -1,5 +1,6 @@
 """The rules by which each entry of the round log changes its state."""
 
+from collections.abc import Set
 from itertools import accumulate
 from typing import cast
 
@@ -7,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from padsum.legacy.entries import IMPLICIT_RESERVATION_COUNT
 from padsum.legacy.log_state import UNNAMED_JOB_ID
-from padsum.protocol.costs import PrivacyCosts
+from padsum.protocol.costs import LOST_COSTS_CLUSTER_VERSION, JobCosts, PrivacyCosts
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import (
     MAX_ENDED_JOB_COUNT,
@@ -34,6 +35,7 @@ from padsum.protocol.log import (
     TermStarted,
     VotersChanged,
 )
+from padsum.protocol.roster import Roster
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 MAX_JOB_IMPORT_COUNT = 16
@@ -65,14 +67,15 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
         case JobScheduled():
             return _evict_closed_jobs(_apply_schedule(state, entry, body), body.job_id)
         case CostsMigrated(costs):
-            return replace(state, privacy_costs=PrivacyCosts(costs.jobs | state.privacy_costs.jobs))
+            return replace(state, privacy_costs=_add_costs(state, costs))
         case RosterChanged(signed_roster):
             for job in state.jobs.values():
                 _require_no_round(job, body)
             if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
                 raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
             witness_entry = state.witness_entry if state.signed_roster is None else entry
-            return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
+            costs = _add_lost_members(state, signed_roster.roster.hospital_ids)
+            return replace(state, signed_roster=signed_roster, witness_entry=witness_entry, privacy_costs=costs)
         case RestrictionsChanged(changes):
             restrictions = {**(state.restrictions or {}), **changes}
             return replace(state, restrictions={key: item for key, item in restrictions.items() if item is not None})
@@ -352,7 +355,38 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
 
 def mark_costs_lost(state: LogState, costs: PrivacyCosts) -> PrivacyCosts:
     """A site's ledger may be as old as this log, so the log names the sites that may have had further costs."""
-    if state.signed_roster is not None and (roster := state.signed_roster.roster).cluster_version >= 2:
+    if roster := _get_roster_for_lost_costs(state):
         jobs = {job_id: job for job_id, job in state.jobs.items() if job_id in costs.jobs and costs.is_open(job_id)}
         costs = costs.add_lost_cohorts({key: job.cohort_ids or roster.hospital_ids for key, job in jobs.items()})
     return costs.end_jobs(costs.jobs, "lost")
+
+
+def _add_lost_members(state: LogState, hospital_ids: Set[int]) -> PrivacyCosts:
+    """A roster that follows a forced recovery before any saved round may be one that the lost rounds have had.
+
+    The hospitals of those rounds offer it at the start of their sessions. A recovery gives each job a version whose
+    round ID is above all earlier ones.
+    """
+    costs = state.privacy_costs
+    if (roster := _get_roster_for_lost_costs(state)) is None or not (new_ids := hospital_ids - roster.hospital_ids):
+        return costs
+    cohorts = {
+        job_id: {*cohort_ids, *new_ids}
+        for job_id, job in state.jobs.items()
+        if isinstance(cohort_ids := costs.jobs.get(job_id, JobCosts()).lost_cohort_ids, tuple)
+        if job.cohort_ids is None and state.saved_round_id <= job.version.round_id
+    }
+    return costs.add_lost_cohorts(cohorts)
+
+
+def _add_costs(state: LogState, costs: PrivacyCosts) -> PrivacyCosts:
+    jobs = costs.jobs | state.privacy_costs.jobs
+    if _get_roster_for_lost_costs(state):
+        jobs |= {key: jobs[key].raise_budgets(item) for key, item in costs.jobs.items() if jobs[key].state == "lost"}
+    return PrivacyCosts(jobs)
+
+
+def _get_roster_for_lost_costs(state: LogState) -> Roster | None:
+    """Return None before LOST_COSTS_CLUSTER_VERSION."""
+    roster = None if state.signed_roster is None else state.signed_roster.roster
+    return roster if roster is not None and roster.cluster_version >= LOST_COSTS_CLUSTER_VERSION else None

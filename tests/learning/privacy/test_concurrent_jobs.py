@@ -113,7 +113,7 @@ def test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade():
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5.0 has not recorded the members of a cohort")
 def test_member_that_was_added_between_a_job_and_the_upgrade_changes_the_cohort():
-    """The earlier job has read 40 hospitals."""
+    """The earlier job has read 40 hospitals. Only the leader knows that, and refuses the job."""
     site = create_site(roster_size=41, privacy=NO_PRIVACY)
     site.budget.ledger.merge_accounts({"ab": JobAccount("closed", is_unprotected=True)})
     site.budget.synchronize_costs({})

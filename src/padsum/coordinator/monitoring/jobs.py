@@ -1,20 +1,18 @@
 """The part of the status that concerns one job."""
 
 import time
-from collections.abc import Iterable
 from functools import lru_cache
 
 from msgspec.structs import replace
 
-from padsum.coordinator.lost_starts import describe_awaited_hospitals, may_have_run
+from padsum.coordinator.lost_starts import describe_awaited_hospitals, find_reported_budget, may_have_run
 from padsum.coordinator.status import FederationStatus, JobReport, Validation
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_epsilon
-from padsum.learning.progress import JobProgress
 from padsum.protocol.costs import JobCosts
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
-from padsum.protocol.messages import MAX_JOB_COUNT, BudgetReport
+from padsum.protocol.messages import MAX_JOB_COUNT
 
 # Its bisection takes about a millisecond, and most jobs' costs are the same as in the last status.
 _compute_cached_epsilon = lru_cache(maxsize=MAX_JOB_COUNT)(compute_epsilon)
@@ -58,7 +56,7 @@ def add_progress(status: FederationStatus, leader: Leader, now: float) -> Federa
         privacy = progress.job.privacy
         is_epsilon_bound = costs.jobs.get(progress.job_id, JobCosts()).state == "lost"
         is_epsilon_bound |= may_have_run(leader, status.policy, progress.job_id)
-        lost_budget = _compute_lost_budget(progress, leader.sessions.budgets.values()) if is_epsilon_bound else 0.0
+        lost_budget = max(progress.budget, find_reported_budget(leader, progress)) if is_epsilon_bound else 0.0
         job_cost = max(costs.get_job_cost(progress.job_id), lost_budget)
         epsilon = _compute_cached_epsilon(job_cost, privacy.delta) if privacy.enabled else None
         status = replace(status, job=progress, epsilon=epsilon, is_epsilon_bound=is_epsilon_bound)
@@ -66,12 +64,6 @@ def add_progress(status: FederationStatus, leader: Leader, now: float) -> Federa
         return status
     cause, reason = _describe_wait(status, leader, now)
     return replace(status, waiting_cause=cause, waiting_for=reason)
-
-
-def _compute_lost_budget(progress: JobProgress, reports: Iterable[BudgetReport]) -> float:
-    """Return the job's whole budget. Only the hospitals know of revisions that a forced recovery has lost."""
-    admissions = filter(None, (report.lost_budgets.get(progress.job_id) for report in reports))
-    return max([progress.budget, *(budget for revision, budget in admissions if revision > progress.revision)])
 
 
 def build_report(status: FederationStatus, state: LogState, leader: Leader | None, now: float) -> JobReport:

@@ -150,7 +150,33 @@ class HospitalBudget:
         """Read what other daemons have admitted on a data set, and return whether that has changed an account."""
         accounts = self.ledger.accounts
         self.ledger.refresh_copies(dataset_name, frozenset(self._started_job_ids), self.membership)
-        return self.ledger.accounts is not accounts
+        if self.ledger.accounts is accounts:
+            return False
+        self._yield_to_foreign_jobs(dataset_name)
+        return True
+
+    def _yield_to_foreign_jobs(self, dataset_name: str) -> None:
+        """Close a job without an upload if another federation has admitted one at the same time, and only one fits.
+
+        The job with the lower ID stays, unless the other one has already been charged.
+        """
+        for job_id, job in list(self._jobs.items()):
+            if job.has_all_charges and self._is_overcommitted(self.ledger.get_account(job_id)):
+                foreign_ids = self.ledger.list_foreign_jobs()
+                if any(key < job_id or self.ledger.get_account(key).charged_cost for key in foreign_ids):
+                    self.ledger.update_account(job_id, _close_unused_account)
+                    self.ledger.store_changes()
+                    self.ledger.cover_dataset(dataset_name, job_id)
+
+    def _is_overcommitted(self, account: JobAccount) -> bool:
+        """Return whether a private job has sent nothing, and costs that its admission has not counted leave no room."""
+        if account.state != "open" or account.spent_cost or account.is_unprotected:
+            return False
+        return all(
+            item.restore_count != account.restore_count
+            and self.get_remaining_cost(0, Scope(item.secret_id, get_import_revision(selection_id))) < 0
+            for selection_id, item in account.selections.items()
+        )
 
     def restore_attempts(self, progress: JobProgress, closed_round_count: int) -> None:
         """An earlier process may have uploaded in each round closed since this version, and in one that was open."""
@@ -292,7 +318,8 @@ class HospitalBudget:
         if self.ledger.get_account(progress.job_id).state in ("uncertain", "closed"):
             raise JobRefusedError(
                 f"job_id={progress.job_id} has ended, and this hospital has closed its account; or the job has read "
-                "its data set under another hospital ID, which learning.former_hospital_ids lacked"
+                "its data set under another hospital ID, which learning.former_hospital_ids lacked; or another "
+                "federation has taken the budget under learning.lifetime_epsilon at the same moment"
             )
         if reason := self.find_shortage(progress, scope):
             raise JobRefusedError(reason)
@@ -494,3 +521,8 @@ class HospitalBudget:
         """Return the number of uploads on this version, with the next one."""
         job = self._jobs[progress.job_id]
         return job.attempt_count + 1 if progress.round_count == job.attempted_round_count else 1
+
+
+def _close_unused_account(account: JobAccount) -> JobAccount:
+    """An upload may have been charged since the caller's check."""
+    return account if account.spent_cost else replace(account, state="closed")

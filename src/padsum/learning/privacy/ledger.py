@@ -1,7 +1,7 @@
 """A hospital's durable record of each job's privacy account."""
 
 import threading
-from collections.abc import Callable, Collection, Container, Mapping
+from collections.abc import Callable, Collection, Mapping, Set
 from functools import cache, partial
 from operator import attrgetter
 from pathlib import Path
@@ -136,7 +136,7 @@ class PrivacyLedger:
         """Return the names of the data sets in which this ledger keeps a copy."""
         return []
 
-    def refresh_copies(self, name: str, started_job_ids: Container[str], membership: Membership) -> None:
+    def refresh_copies(self, name: str, started_job_ids: Set[str], membership: Membership) -> None:
         """Take over the other ledgers in the data set `name` again, if this ledger keeps a copy there."""
 
     def list_foreign_jobs(self) -> Collection[str]:
@@ -150,7 +150,8 @@ class PrivacyLedger:
         """Spend `cost` and return True if it is durably reserved."""
         with self._lock:
             account, stored = self.get_account(job_id), self._stored_accounts.get(job_id, _EMPTY_ACCOUNT)
-            if (spent_cost := account.get_cost(split) + cost) > stored.costs.get(split, 0.0):
+            spent_cost = account.get_cost(split) + cost
+            if account.state == "closed" or spent_cost > stored.costs.get(split, 0.0):
                 return False
             self.update_account(job_id, lambda old: replace(old, costs=old.costs | {split: spent_cost}))
             return True

@@ -1,0 +1,40 @@
+"""Logs the budgets of the jobs that a forced recovery has ended, so that they outlive the models and the sessions."""
+
+import logging
+from collections.abc import Callable
+
+from padsum.coordinator.lost_starts import find_reported_budget
+from padsum.coordinator.term import LeaderTerm
+from padsum.errors import PadsumError
+from padsum.learning.model import GlobalModel
+from padsum.protocol.costs import LOST_COSTS_CLUSTER_VERSION, JobCosts, PrivacyCosts
+from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import CostsMigrated
+
+INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+async def log_lost_budgets(term: LeaderTerm, is_log_verified: Callable[[], bool]) -> None:
+    """Commit each one that exceeds the log's, until cancelled."""
+    while True:
+        can_commit = term.leader.sessions.roster.cluster_version >= LOST_COSTS_CLUSTER_VERSION and is_log_verified()
+        if can_commit and (jobs := _collect_higher_budgets(term.leader)):
+            try:
+                await term.commit_change(CostsMigrated(PrivacyCosts(jobs)))
+            except (OSError, PadsumError) as error:
+                logger.warning("cannot log the budgets of job_ids=%s yet: %s", sorted(jobs), error)
+        await term.jobs_changed.wait(INTERVAL_S)
+
+
+def _collect_higher_budgets(leader: Leader) -> dict[str, JobCosts]:
+    jobs = {}
+    for job_id, job in leader.jobs.items():
+        logged = leader.state.privacy_costs.jobs.get(job_id, JobCosts())
+        if logged.state == "lost" and isinstance(job.model, GlobalModel):
+            progress = job.model.progress
+            costs = JobCosts("lost", progress.budget, reported_budget=find_reported_budget(leader, progress))
+            if logged.raise_budgets(costs) != logged:
+                jobs[job_id] = costs
+    return jobs
