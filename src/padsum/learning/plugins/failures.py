@@ -5,7 +5,7 @@ sensitivity. A CUSUM test on the summed signals pauses the job. See journal/deci
 """
 
 import math
-from typing import Final, Literal
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -42,7 +42,7 @@ class FailureEvidence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     level: float = 0.0
     detected_round_count: int | None = None
-    suspects_predict: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    suspects_predict: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_detected(self) -> bool:
