@@ -9,6 +9,8 @@
 **Fix.** A lack of memory or of a thread fails that read, write or call. A blob that no majority has staged is refused before its entry is proposed, as with full disks.
 Python's thread pool queues a call before it starts the thread, so a failed write could have run later, over a newer one; it is now withdrawn.
 
-**Not covered.** A MemoryError within the state machine still stops the process, since its state may be half changed. The fix was not tried on processes under a memory limit.
+With both followers limited to 30 MB more than they used, a start of 40 MB was refused, and a small job saved a round in each of its intervals (one run).
+
+**Not covered.** A MemoryError within the state machine still stops the process, since its state may be half changed.
 
 **Tests.** The last three of `tests/replication/test_store.py`, and `test_term_survives_a_large_blob_that_no_follower_can_take`.

@@ -5,8 +5,10 @@ issue yet. Remove a lead when it has been tried.
 
 **Replication**
 
-- The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. A port collision is only a guess.
-  It now repeats its start after one. Release 0.1.0 also once reported no healthy replicas at its first start.
+- The recording of an earlier release in `tests/released/test_upgrade.py` twice failed on a busy machine, once with no coordinator listening. No log was kept, so the cause is inferred.
+  `init` reserves 13 of 27,304 ports only while it runs, and another test can take one before `up`. Taking one by hand gives exactly that symptom with 0.4.0: `up` exits, and every connection is refused.
+  A cluster that takes 50 ports in that window collides with a probability of 2.4%. The recording repeats its start only after `up` has named a port in use, so it hides no other failure.
+  Release 0.1.0 also once reported no healthy replicas at its first start.
 - Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
 - In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
 - `recover --discard-job` is untested while the model's holder is offline.

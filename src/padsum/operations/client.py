@@ -293,7 +293,7 @@ class OperatorClient:
                 ReplicationStatus,
                 lambda status: status.leader_id == status.coordinator_id and not status.waiting_for,
             )
-            problem = describe_problem(statuses)
+            problem, called_at = describe_problem(statuses), get_monotonic_time()
             try:
                 if (leader := find_leader_status(statuses)) is not None:
                     client = self.coordinators[leader.coordinator_id]
@@ -305,6 +305,8 @@ class OperatorClient:
                 raise
             except NotLeaderError as error:
                 problem = problem or str(error)
+                # The timeout is for finding a leader, and this one has led until now.
+                deadline += get_monotonic_time() - called_at
             except RpcUnavailableError as error:
                 if isinstance(request, JobRequest):
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
