@@ -235,7 +235,7 @@ class Contributor:
         weight *= get_split_weight(progress.job, progress.split)
         signal = weight * contribution.failure_signal
         min_participants = honest_count + policy.collusion_threshold
-        weight *= compute_list_weight(progress.job, progress.kind, min_participants, cohort_size)
+        weight *= (list_weight := compute_list_weight(progress.job, progress.kind, min_participants, cohort_size))
         has_label_weights = (
             progress.kind in ("evaluation", *FINAL_KINDS) and not progress.job.bounds_hospital_statistics
         )
@@ -243,7 +243,8 @@ class Contributor:
             source = noise.create_source("label weights", values)
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)
         if progress.has_vote_signal:
-            values, weight = np.array([values[0] * weight, signal]), 1.0
+            # The list weight hides a case mix, and does not apply to a signal.
+            values = np.array([values[0], contribution.failure_signal / list_weight])
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
