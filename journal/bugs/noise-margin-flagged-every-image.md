@@ -18,4 +18,20 @@ The chosen pair is the one among six that met all existing tests, two of which a
 
 **Test.** `test_sensitive_threshold_rarely_flags_every_image_under_strong_noise`.
 
-**Open.** A further check, by a model, found that 31 of 84 thresholds miss 0.9 with 14 labels and a quarter of subtle positives (0.5.0: 77). For scores after a sigmoid, 23% flag every image at the default noise, which has an expected failure.
+**Open.** A further check, by a model, found that 31 of 84 thresholds miss 0.9 with 14 labels and a quarter of subtle positives (0.5.0: 77).
+
+## After a sigmoid
+
+That check also found that 23% of the thresholds flagged every image for scores after a sigmoid, at the default noise. Those crowd just above 0, and the smooth estimate spread them below it.
+The negatives' curve jumps there. Below a jump of 0.3 within 0.25 logits, the positives' share is now bounded by the negatives', at 0.4 of the separation that the AUC implies. Each cell has 80 made-up sums, before and after:
+
+| Scores, noise | Flag every image | Mean sensitivity | At least 0.9 |
+|---|---|---|---|
+| Sigmoid, one label | 28%, 3% | 0.932, 0.909 | 75%, 75% |
+| Sigmoid, 14 labels | 44%, 19% | 0.907, 0.887 | 54%, 51% |
+| Tanh, one label | 39%, 39% | 0.968, 0.968 | 89%, 89% |
+| Normal, one label | 1%, 1% | 0.944, 0.944 | 95%, 95% |
+
+The first version bounded the share everywhere. If 15% of the positives score below all negatives, none of its thresholds reached 0.9, against 66% before and now; with the noise of 14 labels, 42% before and 35% now.
+A second version took a jump in any step. It helped after a tanh, but widened the specificity's intervals of small sites beyond a test's limit.
+The second and third rows stay open, and the second has an expected failure: `test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid`.

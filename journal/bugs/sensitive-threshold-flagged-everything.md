@@ -11,6 +11,6 @@ The AUPRC's fit inverted J'J, which is singular in floating point for a curve th
 **Fix.** [A grid](../decisions/calibration.md#the-sensitive-threshold-follows-the-measured-curve) with short steps up to 14, whose middle point is just above 0. The specificity is now 0.38, so the margin still costs much there.
 The tied scores have no useful threshold of that sensitivity, and get one that flags all. A QR decomposition gives the same Cholesky factor without J'J.
 
-**Open.** The AUPRC's smooth curves follow neither a jump nor very heavy tails: 0.88 (0.87 to 0.90) for a true 0.80 with those ties, as in 0.5.0. Cauchy scores miss too; Student's with two degrees of freedom held. No fix was tried.
+The same check found that [the AUPRC missed its interval](auprc-missed-its-interval.md) with those ties.
 
 **Tests.** Those on shifted logits, ties and the covariance root in `tests/learning/final/test_sensitivity.py`.

@@ -6,12 +6,6 @@ import numpy as np
 import pytest
 
 from benchmarks.evaluation_coverage import run_job
-from benchmarks.report_coverage import compute_true_values
-from padsum.learning.balancing import build_final_values
-from padsum.learning.calibration import LabelCalibration
-from padsum.learning.final.federated import compute_federated_metrics
-from padsum.learning.final.fitting import choose_test_thresholds
-from padsum.learning.final.statistic import FinalEvaluation, FinalSum, get_calibration_thresholds
 from padsum.learning.model import create_model
 from tests.learning.final.test_selection import evaluate_versions
 from tests.support.known_issues import KnownIssueError, mark_known_issue
@@ -45,21 +39,3 @@ def test_worse_version_is_rejected_on_small_validation_splits():
     progresses = [evaluate_versions([(30, 0.9), (30, 0.83)], generator).progress for _ in range(20)]
     with mark_known_issue():
         assert np.mean([item.best_evaluation == item.evaluations[0] for item in progresses]) > 0.5
-
-
-@expect_failure("the calibration round's thresholds are far apart at such logits")
-def test_auprc_interval_holds_for_logits_far_from_zero():
-    generator, labels = np.random.default_rng(0), (np.arange(20_000)[:, None] % 2).astype(np.int8)
-    logits = generator.standard_normal(labels.shape) + 2 * labels - 60
-    given = [LabelCalibration(2.0, 118.0, (-59.0, -59.3), 0.5)]
-
-    def build_sum(thresholds):
-        values = 40 * build_final_values(logits, labels, np.ones(len(labels)), 8, thresholds)
-        return FinalSum(1, 40, values.astype("<f4").tobytes(), 0.1, model_format=7)
-
-    validation = build_sum(get_calibration_thresholds(7)[None])
-    final = FinalEvaluation(0, 0, validation, build_sum(choose_test_thresholds(validation, given)))
-    estimate = compute_federated_metrics(final, [0.5], given)[0].estimates["auprc"]
-    expected = compute_true_values(logits[:, 0], labels[:, 0], given[0], 0.5)["auprc"]
-    with mark_known_issue():
-        assert estimate is not None and estimate.low <= expected <= estimate.high

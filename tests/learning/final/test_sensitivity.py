@@ -4,11 +4,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from benchmarks.report_coverage import compute_true_values
 from padsum.learning.balancing import build_final_values
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.final.federated import compute_federated_metrics
-from padsum.learning.final.fitting import choose_test_thresholds, fit_calibration
+from padsum.learning.final.fitting import fit_calibration
 from padsum.learning.final.smoothing import compute_covariance_root
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum, get_calibration_thresholds
 from padsum.learning.head import BuiltinHead
@@ -79,30 +78,6 @@ def test_sensitive_threshold_includes_positives_that_tie_at_zero():
     assert np.mean(logits[labels == 1] >= calibration.thresholds[1]) >= 0.9
 
 
-class IntervalMissedError(Exception):
-    """The interval lies above the exact value."""
-
-
-@pytest.mark.xfail(strict=True, raises=IntervalMissedError, reason="the smooth curves follow neither jumps nor tails")
-@pytest.mark.parametrize("has_ties", [True, False], ids=["ties", "heavy_tails"])
-def test_auprc_interval_holds_for_scores_with_ties_or_heavy_tails(has_ties):
-    logits, labels = draw_tied_logits()
-    generator = np.random.default_rng(0)
-    logits = logits if has_ties else generator.standard_cauchy(labels.shape) + 3 * labels
-
-    def draw_sum(thresholds):
-        values = generator.normal(40 * build_final_values(logits, labels, np.ones(ROW_COUNT), 3.3, thresholds), 1)
-        return FinalSum(1, 40, values.astype("<f4").tobytes(), 1.0, model_format=7)
-
-    validation = draw_sum(get_calibration_thresholds(7)[None])
-    final = FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation)))
-    estimate = compute_federated_metrics(final, [0.2])[0].estimates["auprc"]
-    expected = compute_true_values(logits[:, 0], labels[:, 0], fit_calibration(final)[0], 0.2)["auprc"]
-    if estimate is not None and estimate.low > expected:
-        raise IntervalMissedError
-    assert estimate is None or expected <= estimate.high
-
-
 def test_covariance_root_exists_for_a_fit_that_is_a_step():
     jacobian = np.vstack([1e9 * np.random.default_rng(0).standard_normal((3, 30)), np.eye(30)])
     whitened = jacobian @ compute_covariance_root(jacobian)
@@ -153,9 +128,18 @@ def test_job_with_large_logits_reports_the_figures_of_its_model():
         assert metrics.estimates[f"{name}_sensitivity"].value == pytest.approx(expected, abs=0.005)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides where the crowded scores begin")
-def test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid():
+@pytest.mark.parametrize(
+    "deviation",
+    [
+        DEFAULT_DEVIATION,
+        pytest.param(
+            3 * DEFAULT_DEVIATION,
+            marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides where scores begin"),
+        ),
+    ],
+)
+def test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid(deviation):
     logits, labels = draw_logits("sigmoid")
-    thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, DEFAULT_DEVIATION, 60)]
+    thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, deviation, 60) if item]
     with mark_known_issue():
         assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1

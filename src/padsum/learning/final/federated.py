@@ -18,6 +18,7 @@ from padsum.learning.final.metrics import (
     LabelMetrics,
     build_roc,
 )
+from padsum.learning.final.precision import draw_auprcs
 from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
 
@@ -27,10 +28,8 @@ _MAX_WIDTH: Final = 2 * _NORMAL_QUANTILE * MAX_STANDARD_ERROR  # A wider interva
 _PSEUDO_PATIENT_COUNT: Final = 3
 _TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
 _BUMP_DEVIATION: Final = 0.2
-# At a low prevalence the AUPRC depends on the negatives' far tail, which a smooth curve only extrapolates.
 _RATIO_BUMP_DEVIATION: Final = 0.05
 _RATIO_WARP_DEVIATION: Final = 0.3
-_AUPRC_MARGIN: Final = 1.15
 _GRID: Final = np.linspace(0, 1, 10_001)
 
 
@@ -122,13 +121,15 @@ def _analyze_curves(
     bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
     base_curves, counts = SmoothCurves(curves, thresholds, _BUMP_DEVIATION).get_mode(), curves.effective_counts
     smooth_curves = SmoothCurves(curves, thresholds, _RATIO_BUMP_DEVIATION, warp_deviation=_RATIO_WARP_DEVIATION)
-    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration, is_exact=False)
+    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration)
     values = analysis.compute_linear_values(merge_thresholds(curves.shares, thresholds), prevalence)
     radii = _compute_linear_radii(analysis, curves, base_curves, thresholds, prevalence)
     intervals = {
         name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
         for name, value in _order_operating_points(values, calibration).items()
     }
+    auprcs = draw_auprcs(curves, thresholds, prevalence)
+    intervals["auprc"] = _build_interval(float(np.median(auprcs)), auprcs)
     estimates: dict[str, Estimate | None] = {
         name: Estimate(*np.clip([value, low, high], 0, 1).tolist())
         if high - low <= _get_max_width(name, prevalence)
@@ -176,12 +177,16 @@ def _estimate_ratios(
     for _ in range(REPLICATE_COUNT):
         masses = generator.standard_gamma(np.diff(smooth_curves.draw_curves(generator)) * counts[:, None] + 1e-3)
         replicates.append(analysis.compute_ratios(accumulate_masses(masses), prevalence))
-    intervals = {}
-    for name, value in analysis.compute_ratios(smooth_curves.get_mode(), prevalence).items():
-        radius = float(np.abs(np.quantile([item[name] for item in replicates], INTERVAL_LEVELS) - value).max())
-        radius *= _AUPRC_MARGIN if name == "auprc" else 1
-        intervals[name] = value, value - radius, value + radius
-    return intervals
+    return {
+        name: _build_interval(value, np.array([item[name] for item in replicates]))
+        for name, value in analysis.compute_ratios(smooth_curves.get_mode(), prevalence).items()
+    }
+
+
+def _build_interval(value: float, replicates: Values) -> tuple[float, float, float]:
+    """Laplace's approximation misses a skew, so the longer side counts for both."""
+    radius = float(np.abs(np.quantile(replicates, INTERVAL_LEVELS) - value).max())
+    return value, value - radius, value + radius
 
 
 def _get_max_width(name: str, prevalence: float) -> float:

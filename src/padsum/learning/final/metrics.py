@@ -16,7 +16,7 @@ INTERVAL_LEVELS: Final = (0.025, 0.975)
 _RESAMPLED_BIN_COUNT: Final = 1000
 _RELIABILITY_BIN_COUNT: Final = 5
 _ROC_POINT_COUNT: Final = 200
-_PRECISION_SUBDIVISION_COUNT: Final = 8
+_UNIFORM_FRACTIONS: Final = (np.arange(8)[:, None] + 0.5) / 8  # The points of a bin at which its precision is taken.
 
 
 class Estimate(msgspec.Struct, frozen=True):
@@ -72,7 +72,6 @@ class LabelAnalysis:
         bin_logits: Values,
         curves: Values,
         calibration: LabelCalibration | None,
-        is_exact: bool,
         reliability_edges: Values | None = None,
     ) -> None:
         self._curves, self._calibration = curves, calibration
@@ -84,9 +83,6 @@ class LabelAnalysis:
             reliability_edges = edges[np.searchsorted(curves.mean(axis=0)[1:-2], levels)]
         self.reliability_edges: Values = np.unique(reliability_edges)
         self._bin_starts = np.append(0, np.searchsorted(edges, self.reliability_edges) + 1)
-        # Exact bins hold tied scores. Within a federated bin, both classes are taken as uniform.
-        count = _PRECISION_SUBDIVISION_COUNT
-        self._bin_fractions = np.ones((1, 1)) if is_exact else (np.arange(count)[:, None] + 0.5) / count
 
     def compute_linear_values(self, curves: Values, prevalence: float) -> dict[str, float]:
         """Return the metrics that are linear in each class's curve, so that noise in `curves` gives them no bias."""
@@ -102,17 +98,13 @@ class LabelAnalysis:
         return values
 
     def compute_ratios(self, curves: Values, prevalence: float) -> dict[str, float]:
-        """Return the AUPRC, and the share of positives by the index of a reliability bin. `curves` must be monotone."""
-        priors = np.array([[1 - prevalence], [prevalence]])
-        masses = np.diff(curves) * priors
-        above = ((1 - curves[:, 1:]) * priors)[:, None] + self._bin_fractions * masses[:, None]
-        precisions = (above[1] / np.maximum(above.sum(axis=0), 1e-300)).mean(axis=0)
-        values = {"auprc": np.diff(curves[1]) @ precisions}
+        """Return the share of positives by the index of a reliability bin. `curves` must be monotone."""
+        masses = np.diff(curves) * [[1 - prevalence], [prevalence]]
         bins = np.add.reduceat(masses, self._bin_starts, axis=1)
         # An empty bin takes the share of its neighbors.
         padded = np.pad(bins, ((0, 0), (1, 1)))
         bins += 1e-6 * (padded[:, :-2] + padded[:, 2:])
-        return values | {str(index): share for index, share in enumerate(bins[1] / np.maximum(bins.sum(axis=0), 1e-12))}
+        return {str(index): share for index, share in enumerate(bins[1] / np.maximum(bins.sum(axis=0), 1e-12))}
 
     def build_metrics(self, estimates: dict[str, Estimate | None], counts: Values, prevalence: float) -> LabelMetrics:
         masses = [1 - prevalence, prevalence] @ np.diff(self._curves)
@@ -123,6 +115,13 @@ class LabelAnalysis:
         calibrate = (self._calibration or NO_CALIBRATION).compute_probabilities
         thresholds = {name: float(calibrate(np.array(value))) for name, value in self._thresholds.items()}
         return LabelMetrics(estimates, thresholds, roc, reliability, float(counts[0]), float(counts[1]), prevalence)
+
+
+def compute_auprc(curves: Values, prevalence: float, is_exact: bool = False) -> float:
+    """`curves` must be monotone. An exact bin holds tied scores; within any other, both classes are uniform."""
+    priors, fractions = np.array([[1 - prevalence], [prevalence]]), np.ones((1, 1)) if is_exact else _UNIFORM_FRACTIONS
+    above = ((1 - curves[:, 1:]) * priors)[:, None] + fractions * (np.diff(curves) * priors)[:, None]
+    return float(np.diff(curves[1]) @ (above[1] / np.maximum(above.sum(axis=0), 1e-300)).mean(axis=0))
 
 
 def build_roc(curves: Values) -> list[tuple[float, float]]:
@@ -169,7 +168,7 @@ class _BinnedScores:
         self._bin_count, self._stated_prevalence = len(edges) + 1, stated_prevalence
         self._cell_indices = labels.astype(int) * self._bin_count + np.searchsorted(edges, logits, "right")
         curves, bin_logits = accumulate_masses(self.sum_weights()), np.append(edges[0], edges)
-        self.analysis = LabelAnalysis(edges, bin_logits, curves, calibration, True, reliability_edges)
+        self.analysis = LabelAnalysis(edges, bin_logits, curves, calibration, reliability_edges)
 
     def sum_weights(self, row_weights: Values | None = None) -> Values:
         """Return the masses (class, bin)."""
@@ -177,9 +176,9 @@ class _BinnedScores:
 
     def compute_values(self, masses: Values) -> dict[str, float]:
         curves, prevalence = accumulate_masses(masses), self._stated_prevalence or masses[1].sum() / masses.sum()
-        return self.analysis.compute_linear_values(curves, prevalence) | self.analysis.compute_ratios(
-            curves, prevalence
-        )
+        values = self.analysis.compute_linear_values(curves, prevalence)
+        values["auprc"] = compute_auprc(curves, prevalence, is_exact=True)
+        return values | self.analysis.compute_ratios(curves, prevalence)
 
 
 def _resample_patients(scores: _BinnedScores, patients: NDArray[np.integer]) -> list[list[dict[str, float]]]:

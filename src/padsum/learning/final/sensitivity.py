@@ -7,6 +7,7 @@ noise allows. It is lowered by one standard deviation of its sensitivity, up to 
 from typing import Final
 
 import numpy as np
+from scipy import special  # type: ignore[import-untyped]
 
 from padsum.learning.final.curves import NoisyCurves, Values, make_monotone
 
@@ -24,6 +25,13 @@ _UNINFORMATIVE_DEVIATION: Final = 0.2
 _BIN_CONCENTRATION: Final = 2
 _SUBDIVISION_COUNT: Final = 32
 _OUT_OF_RANGE_DEVIATIONS: Final = 3
+# In the low tail, the classes are taken to be at least this share as far apart as normal ones with their AUC.
+_MIN_SEPARATION_SHARE: Final = 0.4
+_MAX_AUC: Final = 0.99
+# Scores are crowded if this share of the negatives lies within this many logits.
+_MIN_JUMP: Final = 0.3
+_MAX_JUMP_WIDTH: Final = 0.25
+_MAX_NEGATIVE_MARGIN: Final = 0.08
 
 
 def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: Values) -> float | None:
@@ -31,18 +39,36 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: 
 
     `fitted_shares` is a smooth fit to the positives' share below each of `edges`.
     """
-    shares, variances = _estimate_shares(curves, fitted_shares)
+    free_shares, variances = _estimate_shares(curves, fitted_shares)
+    shares = np.minimum(free_shares, max_shares := _bound_shares(curves, edges))
+    margins = np.minimum(np.sqrt(variances), np.minimum(max_shares - shares, _MAX_NOISE_MARGIN))
     indices = np.arange(len(edges))
     positions = np.linspace(0, indices[-1], indices[-1] * _SUBDIVISION_COUNT + 1)
     fractions, bin_masses = positions % 1, np.append(np.diff(shares), 0)[positions.astype(int)]
     bin_variances = bin_masses**2 * fractions * (1 - fractions) / (_BIN_CONCENTRATION + 1)
-    deviations = np.sqrt(np.minimum(np.interp(positions, indices, variances), _MAX_NOISE_MARGIN**2) + bin_variances)
+    deviations = np.sqrt(np.interp(positions, indices, margins**2) + bin_variances)
     upper_bounds = np.maximum.accumulate(np.interp(positions, indices, shares) + deviations)
     # If only the margin for strong noise is below all edges, the lowest is the threshold, and the calibration stays.
-    lowest_share = max(fitted_shares[0], shares[0] - _OUT_OF_RANGE_DEVIATIONS * np.sqrt(variances[0]))
+    lowest_share = max(fitted_shares[0], free_shares[0] - _OUT_OF_RANGE_DEVIATIONS * np.sqrt(variances[0]))
     if min(upper_bounds[0], lowest_share) > 1 - TARGET_SENSITIVITY:
         return None
     return float(np.interp(1 - TARGET_SENSITIVITY, upper_bounds, np.interp(positions, indices, edges)))
+
+
+def _bound_shares(curves: NoisyCurves, edges: Values) -> Values:
+    """Return the positives' highest plausible shares. A smooth fit would spread crowded scores below their start.
+
+    The negatives' curve shows that start as a jump. Below it, the AUC bounds the positives' share by the negatives'.
+    """
+    negative_shares = make_monotone(curves.shares[0])
+    jump_indices = np.flatnonzero((np.diff(negative_shares) >= _MIN_JUMP) & (np.diff(edges) <= _MAX_JUMP_WIDTH))
+    is_below_jump = np.arange(len(negative_shares)) <= (jump_indices[0] if len(jump_indices) else -1)
+    negative_bounds = np.minimum(negative_shares + min(curves.share_deviations[0], _MAX_NEGATIVE_MARGIN), 1)
+    auc = np.clip((curves.auc or 0.5) - curves.auc_deviation, 0.5, _MAX_AUC)
+    bounds = special.ndtr(special.ndtri(negative_bounds) - _MIN_SEPARATION_SHARE * np.sqrt(2) * special.ndtri(auc))
+    # A measured share that is significantly higher refutes the bound.
+    measured_shares = make_monotone(curves.shares[1]) - _OUT_OF_RANGE_DEVIATIONS * curves.share_deviations[1]
+    return np.where(is_below_jump, np.maximum(bounds, measured_shares), np.inf)
 
 
 def _estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:

@@ -1,4 +1,4 @@
-"""Smooth monotone curves for the metrics that are ratios, such as the AUPRC.
+"""Smooth monotone curves for the ROC plot and the reliability diagram.
 
 See journal/decisions/balanced-statistics.md.
 
@@ -22,7 +22,7 @@ _WARP_WIDTH: Final = 0.8
 # Of the intercept, the logarithm of the slope and each bump's height.
 _PRIOR_MEANS: Final = np.array([0, 0.7] + [0] * len(_BUMP_CENTERS))
 _LINE_DEVIATIONS: Final = (3, 0.7)
-_MIN_SHARE_DEVIATION: Final = 0.003
+MIN_SHARE_DEVIATION: Final = 0.003
 # Holds a given AUC to the three digits that a report prints.
 _AUC_DEVIATION: Final = 0.0003
 _DERIVATIVE_STEP: Final = 1e-3
@@ -45,9 +45,9 @@ class SmoothCurves:
         self._prior_deviations = np.array([*_LINE_DEVIATIONS] + [bump_deviation] * len(_BUMP_CENTERS))
         edges, edge_indices = np.unique(thresholds, return_inverse=True)
         self._positions = (edges - edges.mean()) / edges.std()
-        self._bumps = self._build_bumps(_BUMP_CENTERS, _BUMP_WIDTH)
-        self._warps = warp_deviation * self._build_bumps(_WARP_CENTERS, _WARP_WIDTH)
-        deviations = np.hypot(curves.share_deviations, _MIN_SHARE_DEVIATION)[:, None]
+        self._bumps = build_bumps(self._positions, _BUMP_CENTERS, _BUMP_WIDTH)
+        self._warps = warp_deviation * build_bumps(self._positions, _WARP_CENTERS, _WARP_WIDTH)
+        deviations = np.hypot(curves.share_deviations, MIN_SHARE_DEVIATION)[:, None]
 
         def compute_residuals(parameters: Values) -> Values:
             gain = 1 + parameters[-1] * curves.weight_deviation
@@ -71,15 +71,16 @@ class SmoothCurves:
         changes = self._compute_probits(self._parameters + _DERIVATIVE_STEP * errors) - self._probits
         return _build_curves(self._probits + changes / _DERIVATIVE_STEP)
 
-    def _build_bumps(self, centers: Values, width: float) -> Values:
-        return np.asarray(np.exp(-(((self._positions - centers[:, None]) / width) ** 2) / 2))
-
     def _compute_probits(self, parameters: Values) -> Values:
         """`parameters` are in deviations of their priors: both classes', the warp's, and the summed weight's error."""
         class_parameters, warp_parameters = np.split(parameters[:-1], [2 * len(_PRIOR_MEANS)])
         rows = _PRIOR_MEANS + self._prior_deviations * class_parameters.reshape(2, -1)
         positions = self._positions + warp_parameters @ self._warps
         return np.asarray(rows[:, :1] + np.exp(rows[:, 1:2]) * positions + rows[:, 2:] @ self._bumps)
+
+
+def build_bumps(positions: Values, centers: Values, width: float) -> Values:
+    return np.asarray(np.exp(-(((positions - centers[:, None]) / width) ** 2) / 2))
 
 
 def compute_covariance_root(jacobian: Values) -> Values:

@@ -1,0 +1,117 @@
+"""The AUPRC from noisy curves and their AUC. See journal/bugs/auprc-missed-its-interval.md.
+
+It depends on the ROC curve alone, so the model is one of that curve: at a latent position t, the probits of the
+negatives' and the positives' shares are t + g(t) / 2 and t - g(t) / 2, with a smooth separation g. The thresholds'
+positions are fitted too, and may jump, so neither ties nor the scale of the logits bend the curve.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from scipy import optimize, special  # type: ignore[import-untyped]
+
+from padsum.learning.final.curves import (
+    NoisyCurves,
+    Values,
+    accumulate_masses,
+    compute_auc,
+    make_monotone,
+    merge_thresholds,
+)
+from padsum.learning.final.metrics import REPLICATE_COUNT, compute_auprc
+from padsum.learning.final.smoothing import MIN_SHARE_DEVIATION, build_bumps, compute_covariance_root
+
+
+class _ShapePrior(NamedTuple):
+    """The deviations of the separation's slope, of its change in both tails, and of each bump's height."""
+
+    probability: float
+    slope_deviation: float
+    tail_deviation: float
+    bump_deviation: float
+
+
+# Nearly normal scores under some monotone map, and any others, such as those with heavy tails.
+_SHAPE_PRIORS: Final = (_ShapePrior(0.7, 0.3, 0.15, 0.1), _ShapePrior(0.3, 0.3, 0.8, 0.3))
+_SEPARATION_MEAN: Final = 1.5
+_SEPARATION_DEVIATION: Final = 1.5
+_POSITIONS: Final = np.linspace(-6, 6, 161)
+_BUMP_CENTERS: Final = np.linspace(-3, 3, 9)
+_BUMP_WIDTH: Final = 0.6
+_SHAPE_COUNT: Final = 3 + len(_BUMP_CENTERS)
+# The logarithm of a step between two positions has a common part, smooth bumps of this deviation, and its own part.
+_STEP_BUMP_COUNT: Final = 6
+_STEP_BUMP_DEVIATION: Final = 0.5
+_OFFSET_DEVIATION: Final = 2.0
+# The extent to which the scores between two thresholds tie, and so have a straight ROC curve.
+_TIE_MEAN: Final = 0.3
+_TIE_DEVIATION: Final = 0.4
+_MIN_AUC_DEVIATION: Final = 0.001
+_MAX_ITERATION_COUNT: Final = 60
+
+
+def draw_auprcs(curves: NoisyCurves, thresholds: Values, prevalence: float) -> Values:
+    """Return plausible values, given the noise and the sampling of patients. Each prior counts by its evidence."""
+    fits, generator = [_RocFit(curves, thresholds, prior) for prior in _SHAPE_PRIORS], np.random.default_rng(0)
+    counts = np.round(special.softmax([fit.log_evidence for fit in fits]) * REPLICATE_COUNT).astype(int)
+    draws = (fit for fit, count in zip(fits, counts, strict=True) for _ in range(count))
+    return np.array([fit.draw_auprc(generator, prevalence) for fit in draws])
+
+
+class _RocFit:
+    """Laplace's approximation of the posterior.
+
+    The parameters are in deviations of their priors: the separation's shape, the ties, the thresholds' offset and
+    steps, and the summed weight's error.
+    """
+
+    def __init__(self, curves: NoisyCurves, thresholds: Values, prior: _ShapePrior) -> None:
+        edges, edge_indices = np.unique(thresholds, return_inverse=True)
+        self._patient_counts, self._steps = curves.effective_counts, np.diff(edges) / edges.std()
+        mixture = make_monotone(merge_thresholds(curves.shares, thresholds).mean(axis=0))[1:-1]
+        self._median_index = min(max(int(np.searchsorted(mixture, 0.5)), 1), len(edges) - 1)
+        self._shape_basis = np.vstack(
+            [
+                np.full_like(_POSITIONS, _SEPARATION_DEVIATION),
+                prior.slope_deviation * 3 * np.tanh(_POSITIONS / 3),
+                prior.tail_deviation * np.expm1(-(_POSITIONS**2) / 3),
+                prior.bump_deviation * build_bumps(_POSITIONS, _BUMP_CENTERS, _BUMP_WIDTH),
+            ]
+        )
+        ranks, centers = np.linspace(0, 1, len(self._steps)), np.linspace(0, 1, _STEP_BUMP_COUNT)
+        step_bumps = _STEP_BUMP_DEVIATION * build_bumps(ranks, centers, 1 / _STEP_BUMP_COUNT)
+        self._step_basis = np.vstack([np.ones(len(ranks)), step_bumps, np.eye(len(ranks))])
+        share_deviations = np.hypot(curves.share_deviations, MIN_SHARE_DEVIATION)[:, None]
+        auc_deviation = np.hypot(curves.auc_deviation, _MIN_AUC_DEVIATION)
+
+        def compute_residuals(parameters: Values) -> Values:
+            gain = 1 + parameters[-1] * curves.weight_deviation
+            smooth, binned, tie_share = self._build_curves(parameters)
+            share_errors = 0.5 + gain * (binned[:, 1 + edge_indices] - 0.5) - curves.shares
+            auc = (1 - tie_share) * compute_auc(smooth) + tie_share * compute_auc(binned)
+            auc_error = 0.0 if curves.auc is None else 0.5 + gain * (auc - 0.5) - curves.auc
+            return np.concatenate([(share_errors / share_deviations).ravel(), [auc_error / auc_deviation], parameters])
+
+        start = np.zeros(_SHAPE_COUNT + len(self._step_basis) + 3)
+        fit = optimize.least_squares(compute_residuals, start, ftol=1e-4, max_nfev=_MAX_ITERATION_COUNT)
+        self._parameters, self._covariance_root = fit.x, compute_covariance_root(fit.jac)
+        self.log_evidence = np.log(prior.probability) - fit.cost + np.log(np.diag(self._covariance_root)).sum()
+
+    def draw_auprc(self, generator: np.random.Generator, prevalence: float) -> float:
+        """The positions only decide where scores can tie, so they keep their mode. The patients are a bootstrap."""
+        parameters, count = self._parameters.copy(), _SHAPE_COUNT + 1
+        parameters[:count] += self._covariance_root[:count] @ generator.standard_normal(len(parameters))
+        smooth, binned, tie_share = self._build_curves(parameters)
+        masses = generator.standard_gamma(np.diff(smooth) * self._patient_counts[:, None] + 1e-3)
+        tie_change = compute_auprc(binned, prevalence) - compute_auprc(smooth, prevalence)
+        return compute_auprc(accumulate_masses(masses), prevalence) + min(max(tie_share, 0), 1) * tie_change
+
+    def _build_curves(self, parameters: Values) -> tuple[Values, Values, float]:
+        """Return the curves at _POSITIONS and at the thresholds, and the extent of ties."""
+        shape, (ties, offset), steps = np.split(parameters[:-1], [_SHAPE_COUNT, _SHAPE_COUNT + 2])
+        probits = np.sort(_POSITIONS + np.outer([0.5, -0.5], _SEPARATION_MEAN + shape @ self._shape_basis))
+        positions = np.append(0, np.cumsum(self._steps * np.exp(steps @ self._step_basis)))
+        positions += _OFFSET_DEVIATION * offset - positions[self._median_index - 1 : self._median_index + 1].mean()
+        edge_probits = np.array([np.interp(positions, _POSITIONS, row) for row in probits])
+        smooth, binned = (np.column_stack([[0, 0], special.ndtr(item), [1, 1]]) for item in (probits, edge_probits))
+        return smooth, binned, _TIE_MEAN + _TIE_DEVIATION * float(ties)

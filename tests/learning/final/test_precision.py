@@ -1,0 +1,33 @@
+"""The federation's AUPRC, against an exact computation on scores that are not normal."""
+
+import numpy as np
+import pytest
+
+from benchmarks.auprc_coverage import measure_report
+from padsum.learning.calibration import LabelCalibration
+from tests.support.known_issues import KnownIssueError, mark_known_issue
+
+
+@pytest.mark.parametrize(("deviation", "max_width"), [(0.02, 0.1), (1.0, 0.35)], ids=["exact", "default_noise"])
+@pytest.mark.parametrize("name", ["normal", "relu", "cauchy"])
+def test_interval_holds_for_scores_with_ties_or_heavy_tails(name, deviation, max_width):
+    estimate, expected = measure_report(name, deviation, 0.2, np.random.default_rng(0))
+    assert estimate.low <= expected <= estimate.high < estimate.low + max_width
+
+
+@pytest.mark.parametrize("given", [(), [LabelCalibration(2.0, 118.0, (-59.0, -59.3), 0.5)]], ids=["fitted", "given"])
+def test_interval_holds_for_logits_far_from_zero(given):
+    estimate, expected = measure_report("far", 0.05, 0.5, np.random.default_rng(0), given)
+    assert estimate.low <= expected <= estimate.high < estimate.low + 0.08
+
+
+def test_interval_is_shown_and_holds_under_the_noise_of_14_labels():
+    results = [measure_report("normal", 3.5, 0.5, np.random.default_rng(seed)) for seed in range(4)]
+    assert all(estimate.low <= expected <= estimate.high < estimate.low + 0.27 for estimate, expected in results)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides the tails, so the prior decides")
+def test_interval_holds_for_heavy_tails_under_the_noise_of_14_labels():
+    results = [measure_report("cauchy", 3.5, 0.5, np.random.default_rng(seed)) for seed in range(8)]
+    with mark_known_issue():
+        assert sum(item is not None and item.low > expected for item, expected in results) <= 1
