@@ -10,3 +10,14 @@ unrecorded. Reading the code gave three causes:
 
 Tests: `test_every_round_that_was_saved_while_the_site_was_down_is_recorded`, `test_welcome_names_as_many_saved_rounds_as_can_overlap`,
 `test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds` and `test_saved_round_is_recorded_once_the_disk_has_room`.
+
+## After a refusal, or with an old bundle
+
+Later checks, by models, found two more cases.
+
+- Only the acceptance of a subscription named the last saved rounds, and a site that refuses the job gets none. The acceptance of a session now has them as advisory values, for the jobs without a subscription.
+- An old bundle lacks the rows of its later uploads, and a `saved` row needed one. A saved round between the record's end and the process's first upload now gets its row without one.
+
+**Open.** That covers each job's last three rounds, and those that the site replays. The log's state has no others, and the lost uploads' sizes and hashes are nowhere else.
+
+Tests: `tests/hospital/test_sent_outcomes.py`.

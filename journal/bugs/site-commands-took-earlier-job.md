@@ -11,3 +11,9 @@
 **Cost.** A script that exports at a site after a job that the site has refused needs `--job`. Of several unfinished jobs, the only one with a stored model is still the default.
 
 **Test.** `test_default_job_is_no_earlier_one_while_the_current_job_has_no_model` in `tests/hospital/test_stored_models.py`.
+
+## At a paused site
+
+A further check, by a model, found the same at a site that was paused in all rounds of the latest job. The leader stops serving an ended job to such a site, which then dropped it from its status.
+It now keeps the latest job there if the log has that as ended, and an earlier one remains. A job that a recovery has lost is not in the log, and is still dropped.
+Test: `test_default_job_is_the_latest_although_no_round_has_listed_the_site`.

@@ -2,8 +2,10 @@
 
 import pytest
 
+from padsum.hospital.sent_log import iterate_records
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.protocol.log import RoundSaved
+from padsum.protocol.messages import JobAccepted, Publish
 from padsum.protocol.round_messages import Upload
 from tests.protocol.jobs import JobScript
 from tests.support.known_issues import KnownIssueError, mark_known_issue
@@ -11,18 +13,7 @@ from tests.support.known_issues import KnownIssueError, mark_known_issue
 HOSPITAL_ID = 3
 
 
-@pytest.mark.parametrize(
-    "abstention",
-    [
-        None,
-        pytest.param(
-            "refused",
-            marks=pytest.mark.xfail(
-                strict=True, raises=KnownIssueError, reason="only the acceptance of a subscription repeats an outcome"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("abstention", [None, "refused"])
 def test_site_records_the_round_that_was_saved_during_its_outage(tmp_path, abstention):
     def list_uploads():
         return [item for key, item in script.delivered if key == HOSPITAL_ID and isinstance(item, Upload)]
@@ -42,5 +33,40 @@ def test_site_records_the_round_that_was_saved_during_its_outage(tmp_path, abste
     for hospital_id, message in script.delivered:
         if hospital_id == HOSPITAL_ID:
             recorder.record_inclusion(0, message)
+    assert recorder.totals.saved_round_id == upload.round_id
+
+
+def test_site_with_an_old_record_adds_each_saved_round_that_the_leader_names_once(tmp_path):
+    script = JobScript()
+    script.start_job("a", interval_s=2.0)
+    script.save_rounds(3, "a")
+    script.run_until(
+        lambda: sum(key == HOSPITAL_ID and isinstance(item, Publish) for key, item in script.delivered) == 3
+    )
+    for _ in range(2):
+        recorder = SentRecorder(tmp_path, HOSPITAL_ID)
+        for hospital_id, message in script.delivered * 2:
+            if hospital_id == HOSPITAL_ID:
+                recorder.record_inclusion(0, message)
+    expected_ids = [key for key, body in script.get_bodies(RoundSaved).items() if HOSPITAL_ID in body.participant_ids]
+    assert [(item.kind, item.round_id) for item in iterate_records(tmp_path)] == [
+        ("saved", key) for key in expected_ids
+    ]
+    assert recorder.totals.update_count == recorder.totals.saved_count == 3
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the leader names only a job's last three inclusions")
+def test_site_with_an_old_record_adds_all_saved_rounds(tmp_path):
+    script, recorder = JobScript(), SentRecorder(tmp_path, HOSPITAL_ID)
+    script.start_job("a", interval_s=2.0)
+    script.save_rounds(6, "a")
+    script.disconnect_hospital(HOSPITAL_ID)
+    script.delivered.clear()
+    script.connect_hospital(HOSPITAL_ID)
+    script.run_until(lambda: any(isinstance(item, JobAccepted) for _, item in script.delivered))
+    for hospital_id, message in script.delivered:
+        if hospital_id == HOSPITAL_ID:
+            recorder.record_inclusion(0, message)
+    assert recorder.totals.saved_count >= 3
     with mark_known_issue():
-        assert recorder.totals.saved_round_id == upload.round_id
+        assert recorder.totals.saved_count >= 6

@@ -31,7 +31,6 @@ from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import JobAccepted
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import advance_model, build_job
 from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.read_errors import fail_reads
@@ -133,7 +132,6 @@ async def test_default_job_is_no_earlier_one_while_the_current_job_has_no_model(
         assert await find_job_number(results, "job1") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the default is the last job of the site's status")
 async def test_default_job_is_the_latest_although_no_round_has_listed_the_site(config):
     async with run_site(config) as site:
         first, second = create_job(1), create_job(2)
@@ -145,9 +143,7 @@ async def test_default_job_is_the_latest_although_no_round_has_listed_the_site(c
         site.retain_jobs({first.job_id})
         results = await asyncio.to_thread(SiteResults, config)
         assert await find_job_number(results, "job2") == 2
-        default_number = await find_job_number(results, None)
-        with mark_known_issue():
-            assert default_number == 2
+        assert await find_job_number(results, None) == 2
 
 
 async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier_job(config):

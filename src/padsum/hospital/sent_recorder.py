@@ -6,6 +6,7 @@ import hashlib
 import logging
 import math
 import time
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +25,15 @@ from padsum.hospital.sent_log import (
     sync_timestamp,
 )
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import MAX_JOB_COUNT, CoordinatorMessage, HospitalMessage, JobAccepted, LogHead, Publish
+from padsum.protocol.messages import (
+    MAX_JOB_COUNT,
+    CoordinatorMessage,
+    HospitalMessage,
+    JobAccepted,
+    LogHead,
+    Publish,
+    SessionAccepted,
+)
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 from padsum.system_errors import describe_error
@@ -41,7 +50,7 @@ logger = logging.getLogger(__name__)
 
 
 class _RoundOrigin(NamedTuple):
-    """`revision` is 0 for a share, which needs no knowledge of the job."""
+    """`revision` is 0 for a share, which needs no knowledge of the job, and if the upload's record is lost."""
 
     job_id: str
     revision: int
@@ -59,6 +68,10 @@ class SentRecorder:
         # By round ID: the uploads without a record of a saved round, and those for which a full disk delays one.
         self._uploads: dict[int, _RoundOrigin] = {}
         self._unrecorded_inclusions: dict[int, _RoundOrigin] = {}
+        # A saved round between these two has an upload whose record is lost, as with an old bundle.
+        self._last_stored_id = max((record.round_id for record in records), default=0)
+        self._first_upload_id = math.inf
+        self._restored_ids: set[int] = set()
         self._appended_count = self._synced_count = 0
         self._sync_lock = asyncio.Lock()
         self._sync_started_at = math.inf
@@ -124,14 +137,20 @@ class SentRecorder:
 
     def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         """Record the saved rounds that `message` lists this hospital in."""
-        round_ids: tuple[int, ...] = ()
-        if isinstance(message, JobAccepted):
-            round_ids = message.included_round_ids
+        ids_by_job: Mapping[str, Sequence[int]] = {}
+        if isinstance(message, SessionAccepted):
+            ids_by_job = message.included_round_ids
+        elif isinstance(message, JobAccepted):
+            ids_by_job = {message.job_id: message.included_round_ids}
         elif isinstance(message, Publish | LogHead) and isinstance(body := message.entry.body, RoundSaved):
-            round_ids = (body.round_id,) if self._hospital_id in body.participant_ids else ()
-        for round_id in self._uploads.keys() & round_ids:
-            origin = self._uploads[round_id]._replace(coordinator_id=coordinator_id)
-            self._unrecorded_inclusions.setdefault(round_id, origin)
+            ids_by_job = {body.job_id: (body.round_id,)} if self._hospital_id in body.participant_ids else {}
+        for job_id, round_ids in ids_by_job.items():
+            for round_id in round_ids:
+                if origin := self._uploads.get(round_id):
+                    self._unrecorded_inclusions.setdefault(round_id, origin._replace(coordinator_id=coordinator_id))
+                elif self._last_stored_id < round_id < self._first_upload_id and round_id not in self._restored_ids:
+                    self._restored_ids.add(round_id)
+                    self._unrecorded_inclusions[round_id] = _RoundOrigin(job_id, 0, coordinator_id)
         for round_id in sorted(self._unrecorded_inclusions):
             if not self._append_record("saved", round_id, self._unrecorded_inclusions[round_id], b""):
                 return
@@ -142,7 +161,9 @@ class SentRecorder:
         totals.update_bytes += len(frame) * (kind != "share")
         if kind == "update":
             totals.update_count, totals.update_round_id = totals.update_count + 1, round_id
+            self._first_upload_id = min(self._first_upload_id, round_id)
         elif kind == "saved":
+            totals.update_count += round_id in self._restored_ids
             totals.saved_count, totals.saved_round_id = totals.saved_count + 1, max(round_id, totals.saved_round_id)
         digest, now = hashlib.sha256(frame).hexdigest() if frame else "", round(time.time(), 3)
         record = SentRecord(FORMAT_VERSION, now, kind, round_id, *origin, len(frame), digest, totals)

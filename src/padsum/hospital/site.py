@@ -148,8 +148,15 @@ class Site:
         return bool(unfinished_jobs)
 
     def retain_jobs(self, job_ids: Collection[str]) -> bool:
-        """Drop all other jobs from the status, and return whether there were any. Their models stay."""
-        if not (removed_ids := self.jobs.keys() - job_ids):
+        """Drop all other jobs from the status, and return whether there were any. Their models stay.
+
+        The leader stops serving an ended job to a site that none of its rounds has listed. The latest such job stays,
+        or an earlier one would become the current job.
+        """
+        removed_ids, jobs = self.jobs.keys() - job_ids, sorted(self.jobs.values(), key=lambda job: job.number or 0)
+        if len(removed_ids) < len(jobs) and jobs[-1].job_id in self._ended_job_ids:
+            removed_ids.discard(jobs[-1].job_id)
+        if not removed_ids:
             return False
         self.jobs = {job_id: job for job_id, job in self.jobs.items() if job_id not in removed_ids}
         self._verifiers = {job_id: item for job_id, item in self._verifiers.items() if job_id not in removed_ids}

@@ -4,12 +4,12 @@ Once a session is accepted, only the order of one job's messages matters. A roun
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
 
-from padsum.compatibility import CLUSTER_VERSION
+from padsum.compatibility import CLUSTER_VERSION, AdvisoryValues
 from padsum.encoding import encode_to_buffer
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
@@ -40,6 +40,7 @@ ROUTE_TIMEOUT_S = 1.5
 IDLE_BEACON_INTERVAL_S = 2.0
 MAX_ROUTE_COUNT = 256
 # The jobs that one hospital may be offered at a time, queued and recently ended ones included.
+_INCLUSION_PREFIX = "included/"
 MAX_JOB_COUNT = 1024
 # A model of 100 million parameters with Adam's state, a control variate and its best version takes 2 GB.
 MAX_BLOB_BYTES = 2**31
@@ -264,6 +265,19 @@ class SessionAccepted(BaseMessage, frozen=True):
     has_all_costs: bool = True
     # Those of the hospital's last SiteStatus, to this leader or an earlier one.
     restrictions: SignedRestrictions | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def included_round_ids(self) -> dict[str, list[int]]:
+        """By job ID, as in JobAccepted, which a site that refuses the job does not get. These values are advisory."""
+        return {
+            key.removeprefix(_INCLUSION_PREFIX): [int(word) for word in str(value).split() if word.isdecimal()]
+            for key, value in (self.advisory or {}).items()
+            if key.startswith(_INCLUSION_PREFIX)
+        }
+
+    def add_included_round_ids(self, ids_by_job: Mapping[str, Iterable[int]]) -> "SessionAccepted":
+        advisory: AdvisoryValues = {_INCLUSION_PREFIX + key: " ".join(map(str, ids)) for key, ids in ids_by_job.items()}
+        return msgspec.structs.replace(self, advisory=advisory) if advisory else self
 
 
 class JobAccepted(BaseMessage, frozen=True):

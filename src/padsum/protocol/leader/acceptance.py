@@ -108,7 +108,13 @@ class Acceptor:
             restrictions=sessions.restrictions.get(hospital_id, state.get_restrictions(hospital_id)) or UNSET,
         )
         session.roster_version, session.round_ids = sessions.roster.version, set(acceptance.active_round_ids)
-        return Send([hospital_id], acceptance)
+        subscribed_ids = {request.job_id for request in session.hello.subscriptions}
+        inclusions = {
+            job_id: job.included_round_ids[hospital_id]
+            for job_id, job in state.jobs.items()
+            if job_id not in subscribed_ids and hospital_id in job.included_round_ids
+        }
+        return Send([hospital_id], acceptance.add_included_round_ids(inclusions))
 
     def _accept_session(self, session: Session, state: LogState) -> list[Effect]:
         hospital_id, session.is_accepted = session.hospital_id, True
