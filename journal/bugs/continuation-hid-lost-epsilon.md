@@ -8,6 +8,8 @@
 
 **Fix.** Each continuation names its epsilon and revision, also in the errors of `job resume` and `job update`. `recover` says that they lack later updates, and how to add those.
 
-**What remains.** It does not print the lost epsilon, or whether there was an update. A hospital reports only its highest budget, and only in a session that follows the recovery, which must also work while all are offline.
+That still started the job at 8. So `job update` now records the revision and its privacy settings in the operator's bundle. The continuation names a lost revision, and keeps the lower epsilon and delta.
 
-**Test.** `test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it` in `tests/cluster/test_spent_budget.py`.
+**What remains.** Another operator's bundle, or one from before the update, lacks that record. A hospital reports only its highest budget, and only in a session that follows the recovery, which must also work while all are offline.
+
+**Test.** `test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it` in `tests/cluster/test_spent_budget.py`, and `tests/operations/test_update_records.py`.

@@ -79,10 +79,11 @@ def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp
         for arguments in (["resume", directory], ["update", directory, "--set=rounds=700"]):
             assert output.splitlines()[-1] in run_padsum("job", *arguments, expected_exit_code=1).stderr
         assert "They lack any later `padsum job update`" in output
-        assert "budget of epsilon 8 and the settings of revision 0:" in output
+        assert "epsilon 7 and the settings of revision 0; the recovery has lost revision 1" in output
         continue_job(output, tmp_path)
         cluster.wait_for_inclusion(11)
-        assert cluster.get_status().job.job_id != ended.job_id
+        continued = cluster.get_status().job
+        assert continued.job_id != ended.job_id and continued.job.privacy.epsilon == 7
         assert read_account(11).spent_cost == own_costs[11]
 
 

@@ -39,10 +39,10 @@ def test_report_claims_no_new_center_for_a_trained_model():
 
 
 @pytest.mark.parametrize("is_warm_start", [False, True])
-async def test_continuation_of_a_module_takes_its_model_only_if_that_is_trained(is_warm_start):
+async def test_continuation_of_a_module_takes_its_model_only_if_that_is_trained(tmp_path, is_warm_start):
     job = build_job(trainer="torch:model.py:create", trainer_options={"a.b": "False", "c": math.inf}, rounds=30)
     model = create_model(job, np.ones(50, np.float32), is_warm_start=is_warm_start)
-    client = mock.AsyncMock(**{"get_progress.return_value": model.progress})
+    client = mock.AsyncMock(**{"get_progress.return_value": model.progress, "config.data_directory": tmp_path})
     client.get_roster.return_value.hospital_ids = set()
     text = await describe_continuations(client, Path("federation"), [JobInfo(1, 0.0, "job", "01", "stopped", 0, 30)])
     words = shlex.split(text.splitlines()[-1])

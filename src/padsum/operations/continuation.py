@@ -8,6 +8,7 @@ from typing import Final, TypeVar
 
 from msgspec.structs import replace
 
+from padsum.config.nodes import OperatorConfig
 from padsum.config.toml import build_table
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
 from padsum.formatting import format_ids
@@ -18,12 +19,13 @@ from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
 from padsum.operations.results import find_job
+from padsum.operations.update_records import find_lost_update
 
 Result = TypeVar("Result")
 
 _LOST_UPDATE_NOTE: Final = (
-    "The following settings are those in the remaining log. They lack any later `padsum job update`, such as a lower "
-    "privacy.epsilon: add that with --set."
+    "The following settings are those in the remaining log. They lack any later `padsum job update`, except for a "
+    "privacy budget that this operator has lowered: add the rest with --set."
 )
 
 
@@ -38,23 +40,24 @@ async def _describe_continuation(client: OperatorClient, directory: Path, job: J
     if job.planned_round_count is None:
         return ""
     progress = await fetch_remaining_progress(client, job)
-    schedule = [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
-    schedule += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
+    note, options = _describe_new_job(client.config, progress)
+    options += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
+    options += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
     if progress is not None and (progress.job.kind == "count" or _is_untrained(progress)):
         settings = await omit_removed_hospitals(client, replace(progress.job, tensors=()), lambda _: None)
-        start = ["job", "start", str(directory), *_format_assignments(settings), *schedule]
-        return f"To repeat job {job.number}, {_describe_new_job(progress)}:\n  padsum {shlex.join(start)}"
+        start = ["job", "start", str(directory), *_format_assignments(settings), *options]
+        return f"To repeat job {job.number}, {note}:\n  padsum {shlex.join(start)}"
     path = f"job-{job.number}-{job.job_id}.safetensors"
     round_count = max(job.planned_round_count - job.round_count, min(job.planned_round_count, MIN_FINAL_JOB_ROUNDS))
     export = ["export", str(directory), "--job", str(job.number), "--output", path, "--overwrite"]
     start = ["job", "start", str(directory), "--initial-model", path, "--same-settings", f"--set=rounds={round_count}"]
-    start += schedule
+    start += options
     if progress is not None:
         start += [f"--trainer={progress.job.trainer}"] * progress.job.has_plugin
         # The export of such a job says that it has protected no hospital, which sites would refuse in a new one.
         start += [f"--set=privacy.hospital_level={PrivacySettings().hospital_level}"] * progress.has_record_level_rounds
     return (
-        f"To continue job {job.number} from its last model, {_describe_new_job(progress)}:\n"
+        f"To continue job {job.number} from its last model, {note}:\n"
         f"  padsum {shlex.join(export)} && padsum {shlex.join(start)}"
     )
 
@@ -66,12 +69,23 @@ def _is_untrained(progress: JobProgress) -> bool:
     return progress.job.has_module and progress.job.kind == "training" and is_new and not progress.training_count
 
 
-def _describe_new_job(progress: JobProgress | None) -> str:
+def _describe_new_job(config: OperatorConfig, progress: JobProgress | None) -> tuple[str, list[str]]:
+    """Return its description, and the options that keep a budget which a lost update has lowered."""
     text = "as a new job with a new privacy budget"
     if progress is None:
-        return text
-    text += f" of epsilon {progress.job.privacy.epsilon:g}" * progress.job.privacy.enabled
-    return f"{text} and the settings of revision {progress.revision}"
+        return text, []
+    privacy, lost_update = progress.job.privacy, find_lost_update(config, progress)
+    lowered = {
+        name: value
+        for name in ("epsilon", "delta")
+        if lost_update is not None and (value := getattr(lost_update.privacy, name)) < getattr(privacy, name)
+    }
+    text += f" of epsilon {lowered.get('epsilon', privacy.epsilon):g}" * privacy.enabled
+    text += f" and the settings of revision {progress.revision}"
+    if lost_update is not None:
+        text += f"; the recovery has lost revision {lost_update.revision}"
+        text += f", whose epsilon was {lost_update.privacy.epsilon:g}" * privacy.enabled
+    return text, [f"--set=privacy.{name}={value!r}" for name, value in lowered.items()]
 
 
 def _format_assignments(job: JobSpec) -> list[str]:

@@ -48,6 +48,7 @@ from padsum.operations.client import LEADER_RETRY_S, REQUEST_TIMEOUT_S, Operator
 from padsum.operations.results import fetch_progress
 from padsum.operations.study_jobs import check_measurable
 from padsum.operations.submissions import reserve_job_id
+from padsum.operations.update_records import record_update
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import JobSchedule
 from padsum.protocol.operators import is_disinherited, verify_operator_signature
@@ -207,7 +208,9 @@ async def _sign_revision(
     for warning in await client.update_job(signed_job):
         report_warning(warning)
     revision = signed_job.decode_statement().revision
-    return replace(progress, job=job, budget=calibrate_budget(job.privacy), revision=revision, signed_job=signed_job)
+    progress = replace(progress, job=job, revision=revision, signed_job=signed_job)
+    record_update(client.config, progress, report_warning)
+    return replace(progress, budget=calibrate_budget(job.privacy))
 
 
 def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:
