@@ -15,6 +15,8 @@ or if an import during the job moved one patient to another split.
 | Attributes | The images are in no group | A refusal by the header: DICOM files have none in common, and 0.5.0 has not stored it |
 | Moved patients | They are left out, and their earlier rows stay in the record | A refusal if most patients have moved: one patient still decides at the threshold |
 
+Other fractions are an option and move many patients, so they are still refused, now whatever the records are. Like the fractions themselves, that applies only if IDs have decided both imports' splits.
+
 A job may now have read only part of a logged import. So a site without its record accepts a logged import only if no other one is missing from the record.
 
 **Cost.** A job with subgroups spends its budget even if no site has the attribute. A misspelled label no longer gets a refusal from such a site. While patients are left out, each computation copies the features.

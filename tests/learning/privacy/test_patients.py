@@ -255,7 +255,16 @@ def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the
         dataset = dataclasses.replace(select_dataset(**changes), split_fractions=fractions and (0.1, 0.1))
         assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     dataset = dataclasses.replace(select_dataset(range(18), test=range(30, 42)), split_fractions=fractions)
-    assert list_left_out_rows(tmp_path, dataset, model) == ([] if fractions == (0.1, 0.1) else [40, 41])
+    if fractions == (0.1, 0.3):
+        assert not is_accepted(tmp_path, dataset, model)
+    else:
+        assert list_left_out_rows(tmp_path, dataset, model) == ([] if fractions else [40, 41])
+
+
+def test_other_fractions_are_refused_whether_or_not_a_patient_has_moved(tmp_path, model):
+    for fractions in ((0.1, 0.1), (0.1, 0.3), (0.1, 0.1)):
+        dataset = dataclasses.replace(select_dataset(), split_fractions=fractions)
+        assert is_accepted(tmp_path, dataset, model) == (fractions == (0.1, 0.1))
 
 
 def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model):

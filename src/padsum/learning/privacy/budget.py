@@ -243,6 +243,12 @@ class HospitalBudget:
                 "run `padsum limits BUNDLE --accept` and restart the hospital; else restore their data set, or await "
                 "the next job"
             )
+        if job.patients.has_other_fractions:
+            raise JobRefusedError(
+                f"{describe_dataset(progress.job.dataset)} has another --validation-fraction or --test-fraction than "
+                "this job has read, so its patients' budget could be spent twice; restore the "
+                "earlier data set, or await the next job"
+            )
         # The job may have read only some rows of this import, and the other imports decide which.
         unrecorded_ids = set(logged_import_ids) - recorded_ids
         can_repeat_masks = dataset.revision in recorded_ids or unrecorded_ids == {dataset.revision}

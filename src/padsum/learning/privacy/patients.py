@@ -57,7 +57,8 @@ class PatientRecord:
     `earlier` is this process's last object for the job, and takes precedence over the file, which may have been lost or
     replaced since. Without either, `import_ids` is empty. A damaged file counts as none.
 
-    `row_masks` has one mask per split, or is None if the job may read all rows.
+    `row_masks` has one mask per split, or is None if the job may read all rows. With `has_other_fractions`, the
+    options of two imports give the same IDs other splits.
     """
 
     def __init__(self, path: Path, dataset: Dataset, earlier: "PatientRecord | None" = None) -> None:
@@ -66,6 +67,7 @@ class PatientRecord:
         self.import_id = dataset.revision
         rows, fractions = _describe_rows(dataset), dataset.split_fractions
         stored = self._stored or _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions)
+        self.has_other_fractions = len({fractions, stored.split_fractions} - {None}) > 1
         is_read, unread_rows = np.ones(len(rows), bool), rows[:0]
         if stored.rows != rows.tobytes():
             comparison = _compare_rows(old_rows := np.frombuffer(stored.rows, _ROW_TYPE), rows)
