@@ -191,8 +191,8 @@ def start_with_two_recoveries():
     return run
 
 
-def start_with_forked_logs():
-    """Replica 2 holds a forced recovery. The others have forgotten it, and have committed a later version."""
+def _commit_after_forgotten_recovery():
+    """Return a run that has committed a version after forgetting a forced recovery, and a disk that has it."""
     run, backup = _back_up_and_continue()
     run.crash_process(0)
     for key in (1, 2):
@@ -201,7 +201,12 @@ def start_with_forked_logs():
     recovered_disk = run.get_disk(2)
     for key in REPLICA_IDS:
         run.swap_disk(key, "disk", backup)
-    run = _commit_version(run.run_until())
+    return _commit_version(run.run_until()), recovered_disk
+
+
+def start_with_forked_logs():
+    """Replica 2 holds a forced recovery. The others have forgotten it, and have committed a later version."""
+    run, recovered_disk = _commit_after_forgotten_recovery()
     run.swap_disk(2, "disk", recovered_disk)
     run.recovery_count = 2
     return run
@@ -209,15 +214,7 @@ def start_with_forked_logs():
 
 def start_with_restarted_recovery():
     """A leader has restarted on a forced recovery. Replica 0 returns with a version that was committed meanwhile."""
-    run, backup = _back_up_and_continue()
-    run.crash_process(0)
-    for key in (1, 2):
-        run.swap_disk(key, "disk", backup)
-    run = _recover_log(run)
-    recovered_disk = run.get_disk(2)
-    for key in REPLICA_IDS:
-        run.swap_disk(key, "disk", backup)
-    run = _commit_version(run.run_until())
+    run, recovered_disk = _commit_after_forgotten_recovery()
     later_disk = run.get_disk(0)
     for key in REPLICA_IDS:
         run.swap_disk(key, "disk", recovered_disk)
