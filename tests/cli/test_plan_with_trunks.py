@@ -1,13 +1,10 @@
 """`padsum plan` for paced jobs on two overlapping trunks."""
 
-import pytest
-
 from benchmarks.key_bound import compute_bound
 from padsum.bench.scenario import read_scenario
 from padsum.bench.workload import build_workload
 from padsum.scheduling.workload import forecast_workload
 from tests.cli.test_plan_workload import write_scenario
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 SCENARIO = f"""
 seed = 78
@@ -42,11 +39,15 @@ interval_s = 20
 """
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the simulated choice of holders overloads a trunk")
 def test_jobs_that_need_half_of_the_key_are_planned_on_time(tmp_path):
     workload = build_workload(read_scenario(write_scenario(tmp_path, SCENARIO)))
     assert compute_bound(workload, spare_count=1)[0] < 0.5
     forecast = forecast_workload(workload)
     assert len(forecast.jobs) == len(workload.jobs)
-    with mark_known_issue():
-        assert forecast.paced_loads[0].utilization <= 1
+    assert forecast.paced_loads[0].utilization <= 1
+
+
+def test_skips_that_spanning_forbids_do_not_overload_a_trunk(tmp_path):
+    scenario = SCENARIO.replace("seed = 78", "seed = 3").replace("= 80000", "= 55000").replace("= 32000", "= 64000")
+    forecast = forecast_workload(build_workload(read_scenario(write_scenario(tmp_path, scenario))))
+    assert forecast.paced_loads[0].utilization <= 0.9

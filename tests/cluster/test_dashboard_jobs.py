@@ -15,10 +15,11 @@ from tests.support.cluster import run_padsum, start_cluster
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("dashboard-jobs")
-    trunk = {"side_a": [0, 1, 2], "side_b": list(range(3, 12)), "bytes_per_s": 50_000}
-    with start_cluster(directory, {"job": None, "key": {"trunk": [trunk]}}) as running_cluster:
+    # The unpaced job must wait for this trunk.
+    trunk = {"side_a": [0, 1, 2], "side_b": list(range(3, 12)), "bytes_per_s": 10_000}
+    with start_cluster(directory, {"job": None, "key": {"trunk": [trunk], "initial_age_s": 1}}) as running_cluster:
         for settings in (("name=<b>working", "interval_s=0"), ("name=blocked", "interval_s=1", "dataset=absent")):
-            options = (f"--set={item}" for item in ("parameter_count=500", "rounds=5000", *settings))
+            options = (f"--set={item}" for item in ("parameter_count=20000", "rounds=5000", *settings))
             run_padsum("job", "start", running_cluster.directory, "--data", directory / "dataset", *options)
         running_cluster.wait_for_status(
             lambda status: status.jobs[0].round_count and status.jobs[1].is_late and status.limiting_groups,

@@ -65,10 +65,8 @@ def test_available_hospitals_are_those_of_the_selected_cohort(page):
         assert "of 12" in get_figure(page, "Hospitals available")
 
 
-@expect_failure("a capacity group counts as limiting by its rate alone")
 def test_nothing_limits_the_key_while_no_job_runs(cluster):
-    with mark_known_issue():
-        assert cluster.get_status().limiting_groups == ()
+    assert cluster.get_status().limiting_groups == ()
 
 
 @expect_failure("the figure for all jobs has the selected job's model age")

@@ -1,5 +1,8 @@
 """A job that `padsum job start` accepts can run its rounds."""
 
+import dataclasses
+import re
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,14 +13,11 @@ from padsum.errors import ConfigError
 from padsum.learning.encoding import STATISTIC_LENGTH
 from padsum.learning.job import create_vector_job
 from padsum.learning.model import create_model
-from padsum.protocol.hospital.round_table import MAX_UNVERIFIED_PAD_BYTES
-from padsum.scheduling.settings import RoundSettings
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
 from tests.support.learning import build_job
 from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the training round is compared with the links")
 async def test_job_is_refused_if_the_links_cannot_hold_the_statistic_with_which_it_begins(monkeypatch):
     rates, settings = np.full((HOSPITAL_COUNT, HOSPITAL_COUNT), 30.0), RoundSettings(timeout_s=3.0)
     capacity = KeyCapacity(POLICY, settings, list(range(HOSPITAL_COUNT)), rates, (), lifetime_s=20.0)
@@ -27,24 +27,62 @@ async def test_job_is_refused_if_the_links_cannot_hold_the_statistic_with_which_
     with pytest.raises(ConfigError, match="can never hold"):
         capacity.check_job(create_vector_job(STATISTIC_LENGTH), 20)
     async with run_term(MemoryLog()) as control:
-        try:
+        with pytest.raises(ConfigError, match="can never hold the 16,384 values") as error:
             await control.start_job(requests.StartJob(model.serialize()))
-        except ConfigError as error:
-            assert "can never hold" in str(error)
-        else:
-            raise KnownIssueError(f"the job is accepted, but no round of {STATISTIC_LENGTH} values fits")
+        lifetime_s = float(re.search(r"key.lifetime_s = (\S+)", str(error.value))[1])
+        capacity = dataclasses.replace(capacity, lifetime_s=lifetime_s)
+        await control.start_job(requests.StartJob(model.serialize()))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the admission ignores MAX_UNVERIFIED_PAD_BYTES")
-def test_hubs_outside_the_cohort_can_hold_the_pads_of_an_accepted_job():
-    rates = np.full((HOSPITAL_COUNT, 2), 1e7)
-    capacity = KeyCapacity(POLICY, RoundSettings(), list(range(HOSPITAL_COUNT)), rates, (), lifetime_s=900.0)
-    job = replace(create_vector_job(72_000_000), hospital_ids=tuple(range(2, HOSPITAL_COUNT)))
-    try:
-        demand = capacity.check_job(job, 180).key_demand
-    except ConfigError as error:
-        assert "hub" in str(error)
-        return
-    assert demand.layout.holder_ids == (0, 1)
-    with mark_known_issue():
-        assert len(demand.layout.contributor_ids) * demand.pad_bytes <= MAX_UNVERIFIED_PAD_BYTES
+def create_capacity(hub_count, rate=1e7, hospital_count=HOSPITAL_COUNT, scheme="striped", **fields):
+    rates, settings = np.full((hospital_count, hub_count), rate), RoundSettings(scheme=scheme)
+    return KeyCapacity(POLICY, settings, list(range(hospital_count)), rates, (), lifetime_s=900.0, **fields)
+
+
+def create_cohort_job(value_count, hospital_ids):
+    return replace(create_vector_job(value_count), hospital_ids=tuple(hospital_ids))
+
+
+def test_job_is_refused_if_the_hubs_outside_its_cohort_cannot_hold_its_pads():
+    capacity, job = create_capacity(hub_count=2), create_cohort_job(100_000_000, range(2, HOSPITAL_COUNT))
+    # Without noise, the first round needs the worst-case field.
+    job = replace(job, privacy=replace(job.privacy, enabled=False))
+    with pytest.raises(ConfigError, match=r"the hubs can never hold .* job.coordinate_fraction = 0.5"):
+        capacity.check_job(job, 180)
+    assert capacity.check_job(replace(job, coordinate_fraction=0.5), 180)
+    assert capacity.check_job(replace(job, hospital_ids=None), 180)
+
+
+@pytest.mark.parametrize(
+    ("hub_count", "hospital_ids", "value_count"),
+    [(2, range(2, HOSPITAL_COUNT), 60_000_000), (2, range(2, 30), 50_000_000), (3, range(1, 30), 100_000_000)],
+)
+def test_hubs_outside_the_cohort_can_hold_the_pads_of_an_accepted_job(hub_count, hospital_ids, value_count):
+    capacity = create_capacity(hub_count, hospital_count=hospital_ids.stop)
+    demand = capacity.check_job(create_cohort_job(value_count, hospital_ids), 180).key_demand
+    is_limited = any(key not in hospital_ids for key in demand.layout.holder_ids)
+    assert is_limited * len(demand.layout.contributor_ids) * demand.pad_bytes <= MAX_UNVERIFIED_PAD_BYTES
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"is_split": np.ones((HOSPITAL_COUNT, 2), bool)},
+        {"lifetime_fractions": np.array([1] + [0.5] * (HOSPITAL_COUNT - 1))},
+    ],
+)
+def test_admission_counts_only_the_key_that_the_planner_can_use(fields):
+    job = create_cohort_job(500_000, range(2, HOSPITAL_COUNT))
+    assert create_capacity(hub_count=2, rate=1000).check_job(job, 60)
+    with pytest.raises(ConfigError, match="their key expires"):
+        create_capacity(hub_count=2, rate=1000, **fields).check_job(job, 60)
+
+
+@pytest.mark.parametrize(("dead_count", "has_warning"), [(1, False), (2, True)])
+def test_job_that_dead_links_leave_no_round_is_not_said_to_fit(dead_count, has_warning):
+    is_dead = np.zeros((HOSPITAL_COUNT, HOSPITAL_COUNT), bool)
+    for key in range(0, 2 * dead_count, 2):
+        is_dead[key, key + 1] = is_dead[key + 1, key] = True
+    capacity = create_capacity(HOSPITAL_COUNT, scheme="graph", is_dead=is_dead)
+    warning = capacity.check_fit(create_cohort_job(1000, range(POLICY.min_participants + 1)), 60, [])[1]
+    assert f"{dead_count} generate no key" in warning if has_warning else warning is None

@@ -3,8 +3,6 @@
 import itertools
 from functools import partial
 
-import pytest
-
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
@@ -12,7 +10,6 @@ from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulation import Environment, SimulatedJob, Simulation
 from tests.scheduling.test_simulated_schedules import create_rates
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 SETTINGS = RoundSettings(timeout_s=8)
 
@@ -42,7 +39,6 @@ def test_unpaced_job_goes_on_without_a_site_whose_draw_limit_paced_jobs_exhaust(
     assert unpaced_rounds[-1].ended_at > simulation.now - 60
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the demand includes the links that the round skips")
 def test_devices_buffer_no_more_for_a_round_than_a_trunk_generates_before_expiry():
     """Otherwise the first buffers expire before enough of them hold a whole pad, and no round opens."""
     trunk, lifetime_s = Trunk(tuple(range(8)), tuple(range(8, 16)), 40_000), 52
@@ -56,5 +52,4 @@ def test_devices_buffer_no_more_for_a_round_than_a_trunk_generates_before_expiry
         for sender_id, holder_id in (link, link[::-1])
     )
     assert buffered_bytes
-    with mark_known_issue():
-        assert buffered_bytes <= trunk.bytes_per_s * (lifetime_s - SETTINGS.stock_lifetime_s)
+    assert buffered_bytes <= trunk.bytes_per_s * (lifetime_s - SETTINGS.stock_lifetime_s)

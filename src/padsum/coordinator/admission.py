@@ -87,7 +87,9 @@ class Admission:
             if (capacity := capture_key_capacity(self._leader, self._policy, self._settings)) is None:
                 return None
             other_demands = self._list_demands(progress.job_id)
-            demand, warning = await asyncio.to_thread(capacity.check_fit, progress.job, interval_s, other_demands)
+            demand, warning = await asyncio.to_thread(
+                capacity.check_fit, progress.job, interval_s, other_demands, progress
+            )
             if demand is not None:
                 self._estimated_demands[progress.job_id] = demand
         return [warning] if warning else []

@@ -108,6 +108,7 @@ class JobControl:
     async def _add_job(self, model: GlobalModel, request: requests.StartJob) -> requests.StartedJob:
         signed_job = model.progress.signed_job
         number = (signed_job and signed_job.decode_statement().job_number) or await self.reserve_number()
+        model = await attach_statistic(self._archive, model)
         try:
             roster_ids, costs = self.term.leader.sessions.roster.hospital_ids, self.term.leader.state.privacy_costs
             await check_earlier_cohorts(model.job, roster_ids, costs, self._archive)
@@ -115,7 +116,6 @@ class JobControl:
         except ConfigError as error:
             self._reserved_number -= number == self._reserved_number and not request.is_dry_run
             raise requests.JobConfigError(str(error)) from None
-        model = await attach_statistic(self._archive, model)
         warnings += describe_partial_release(model, self.term.leader.sessions.roster.hospital_ids)
         if request.is_dry_run:
             return _build_reply(self._choose_first_status(notes), model, warnings, notes)

@@ -7,7 +7,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from padsum.keys.link import MAC_KEY_BYTES
-from padsum.learning.encoding import STATISTIC_LENGTH, build_quantizer, get_training_task, plan_encoding
+from padsum.learning.encoding import STATISTIC_LENGTH, build_quantizer, build_task, plan_encoding
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
@@ -43,14 +43,21 @@ def create_sizer(
     """
     vector_job = create_vector_job(parameter_count or job.parameter_count, job.rounds)
     vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
-    progress, task = create_progress(vector_job), get_training_task(vector_job)
+    return create_round_sizer(create_progress(vector_job), policy, is_buffered, is_first_round=is_first_round)
+
+
+def create_round_sizer(progress: JobProgress, policy: Policy, is_buffered: bool, *, is_first_round: bool) -> PadSizer:
+    """Return the pad sizes of the next round of `progress`."""
+    task = build_task(progress)
 
     @cache
     def narrow_task(contributor_count: int) -> Task:
         encoding = plan_encoding(progress, contributor_count - policy.collusion_threshold)
-        deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
+        quantizer = build_quantizer(progress, encoding)
+        deviation = quantizer.get_sum_deviation(contributor_count)
         if is_first_round:
-            return WidthController().narrow_task(task, contributor_count, deviation)
+            is_known = progress.kind == "training" and quantizer.is_noise_shared
+            return WidthController().narrow_task(task, contributor_count, deviation * is_known)
         return narrow_for_deviation(task, deviation)
 
     return create_task_sizer(narrow_task, is_buffered)
@@ -65,6 +72,15 @@ def create_task_sizer(get_task: Callable[[int], Task], is_buffered: bool) -> Pad
 
 def create_progress(job: JobSpec) -> JobProgress:
     return JobProgress(job, "0", compute_cost_limit(job.privacy.epsilon, job.privacy.delta))
+
+
+def list_statistic_rounds(progress: JobProgress) -> list[JobProgress]:
+    """Return the job before its next round, its last evaluation and its last round, where those are statistics."""
+    round_counts = (progress.job.rounds - count for count in (progress.final_round_count + 1, 1))
+    later = (
+        replace(progress, round_count=count, training_count=1) for count in round_counts if count > progress.round_count
+    )
+    return [item for item in (progress, *later) if item.kind != "training"]
 
 
 def compute_usable_lifetime(job: JobSpec, policy: Policy, settings: RoundSettings, lifetime_s: float) -> float:

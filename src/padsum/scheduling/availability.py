@@ -143,6 +143,11 @@ class AvailabilityTable:
     def clear_uploads(self) -> None:
         self.rows["uploads_s"] = np.nan
 
+    def select_unverifying(self, hospital_ids: Indexes) -> Mask:
+        """Return which of `hospital_ids` may lack the job's model, so that MAX_UNVERIFIED_PAD_BYTES applies to them."""
+        is_abstaining: Mask = self.rows["state"][hospital_ids] == HospitalState.ABSTAINING
+        return is_abstaining | ~self.is_in_cohort[hospital_ids]
+
     def get_turnarounds(self) -> Floats:
         """Return each hospital's usual time from one update to the next. One slow sample does not count."""
         turnarounds_s: Floats = np.fmax(np.fmin(*self.rows["turnarounds_s"].T), self.rows["training_s"])

@@ -19,6 +19,7 @@ from padsum.scheduling.settings import RoundSettings
 # Links whose stocks differ by less than this fraction of a pad are taken in random order, which mixes the graph.
 JITTER_PADS = 0.2
 MAX_EXCLUSION_COUNT = 4
+MAX_CLIQUE_STEP_COUNT = 20_000
 
 
 class GraphPlanner:
@@ -103,7 +104,10 @@ class GraphPlanner:
         return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
 
     def _choose_clique(self, supply: Floats, exclusion_counts: Indexes) -> tuple[Indexes, float]:
-        """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time."""
+        """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time.
+
+        With dead links, that way can miss every clique that is large enough. Any such clique is then returned.
+        """
         delays = 1 / np.maximum(supply, 1e-30)
         np.fill_diagonal(delays, 0)
         overdue_counts = exclusion_counts * (exclusion_counts >= MAX_EXCLUSION_COUNT)
@@ -124,6 +128,8 @@ class GraphPlanner:
             members = members[members != removed]
             affected = members[slowest_peers[members] == removed]
             slowest_peers[affected] = delays[affected].argmax(axis=1)
+        if math.isinf(best_period_s) and len(clique := _find_clique(supply > 0, self._policy.min_participants)):
+            return clique, 1 / float(supply[clique][:, clique][np.triu_indices(len(clique), 1)].min())
         return best_members, best_period_s
 
     def _choose_sparse_members(self, supply: Floats) -> tuple[Indexes, float]:
@@ -150,9 +156,33 @@ class GraphPlanner:
         return next((graph for graph in (edges, has_pad) if self._is_connected(graph)), None)
 
     def _is_connected(self, edges: Mask) -> bool:
-        rows = np.packbits(edges, axis=1, bitorder="little")
-        neighbors = {node: int.from_bytes(row.tobytes(), "little") for node, row in enumerate(rows)}
-        return find_cut(neighbors, self._policy.collusion_threshold + 1) is None
+        return find_cut(_pack_neighbors(edges), self._policy.collusion_threshold + 1) is None
+
+
+def _pack_neighbors(edges: Mask) -> dict[int, int]:
+    """Return each node's neighbors as a bit set."""
+    rows = np.packbits(edges, axis=1, bitorder="little")
+    return {node: int.from_bytes(row.tobytes(), "little") for node, row in enumerate(rows)}
+
+
+def _find_clique(edges: Mask, min_size: int) -> Indexes:
+    """Return a maximal clique with at least `min_size` nodes, or no node if a bounded search finds none."""
+    order = np.argsort(edges.sum(axis=1), kind="stable")
+    neighbors = _pack_neighbors(edges[order][:, order])
+    # Each item has a clique, and the bit set of the nodes that could extend it.
+    stack: list[tuple[list[int], int]] = [([], 2 ** len(edges) - 1)]
+    for _ in range(MAX_CLIQUE_STEP_COUNT):
+        if not stack:
+            break
+        clique, candidates = stack.pop()
+        if len(clique) + candidates.bit_count() < min_size:
+            continue
+        if not candidates:
+            return np.sort(order[clique])
+        node = candidates.bit_length() - 1
+        candidates ^= 1 << node
+        stack += [(clique, candidates), ([*clique, node], candidates & neighbors[node])]
+    return np.zeros(0, np.intp)
 
 
 def _peel_graph(edges: Mask, members: Indexes, min_degree: int | None) -> Indexes:

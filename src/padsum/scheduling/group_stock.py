@@ -49,6 +49,8 @@ class GroupTable:
         sizes: dict[int, tuple[int, int]] = {}
         for demand in self._demands.values():
             for holder_id in demand.holder_ids if sender_id in demand.sender_ids else ():
+                if holder_id in demand.skipped_ids.get(sender_id, ()):
+                    continue
                 min_bytes, total_bytes = sizes.get(holder_id, (demand.pad_bytes, 0))
                 sizes[holder_id] = min(min_bytes, demand.pad_bytes), total_bytes + demand.pad_bytes
         sizes.pop(sender_id, None)

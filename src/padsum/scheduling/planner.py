@@ -1,7 +1,7 @@
 """The interface between the scheduler and the planner of each masking scheme."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Protocol
 
@@ -41,6 +41,8 @@ class LinkDemand:
     pad_bytes: int
     # What it takes from the capacity groups, by name.
     group_bytes: Mapping[str, float]
+    # By sender: the holders to which it takes none.
+    skipped_ids: Mapping[int, Collection[int]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

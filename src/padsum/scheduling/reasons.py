@@ -36,6 +36,11 @@ def explain_missing_hubs(network: Network, min_count: int, retry_at: float) -> W
     return Wait(reason, WaitCause.HOSPITALS, retry_at, is_endless=True)
 
 
+def explain_full_holders(holder_ids: Sequence[int], retry_at: float) -> Wait:
+    reason = f"waiting for other rounds to end: their pads fill the memory of {format_ids('hospital', holder_ids)}"
+    return Wait(reason, WaitCause.READINESS, retry_at, hospital_ids=tuple(holder_ids))
+
+
 def explain_delay(states: States, delay: Delay, now: float, max_retry_at: float) -> Wait:
     reason = (
         f"waiting for more hospitals: {np.count_nonzero(states == HospitalState.READY)} are ready, and the round opens "

@@ -16,6 +16,8 @@ MAX_RETRY_S = 0.5
 MAX_IDS_PER_S = 100
 # Per job.
 MAX_ACTIVE_ROUND_COUNT = 3
+# Per holder: the pads of all rounds together whose vector length it cannot compare with a model.
+MAX_UNVERIFIED_PAD_BYTES = 2**30
 # Key counts as stock if it outlives this multiple of the plan's timeout. The margin covers the age of a stock report.
 STOCK_LIFETIME_FACTOR = 1.2
 

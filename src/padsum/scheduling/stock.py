@@ -1,8 +1,8 @@
 """The leader's view of the key stock and rate of every link."""
 
 import math
-from collections import defaultdict
-from collections.abc import Collection, Hashable, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
@@ -19,6 +19,7 @@ from padsum.scheduling.group_stock import GroupTable
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 from padsum.scheduling.paced_usage import PacedUsage
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
+from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES
 from padsum.scheduling.slow_links import LatencyTable
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
@@ -74,6 +75,8 @@ class _Reservation:
     split_pad_bytes: float
     member_ids: Collection[int]
     group_bytes: Mapping[str, float]
+    # By holder ID: the pads that count towards its MAX_UNVERIFIED_PAD_BYTES.
+    unverified_bytes: Mapping[int, int]
     ended_at: float = math.inf
 
     def get_debits(self, hospital_ids: Indexes | int, peer_ids: Indexes, is_split: Mask | None) -> Floats:
@@ -293,7 +296,14 @@ class StockTable:
             known_ids = self._failed_peer_ids.get(hospital_id, np.zeros(0, np.intp))
             self._failed_peer_ids[hospital_id] = np.union1d(known_ids, np.fromiter(peer_ids, np.intp))
 
-    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, required_pad_bytes: int = 0) -> float:
+    def reserve_round(
+        self,
+        round_id: int,
+        layout: Layout,
+        pad_bytes: int,
+        required_pad_bytes: int = 0,
+        unverified_bytes: Mapping[int, int] = {},
+    ) -> float:
         """Debit every link that `layout` uses. Return the time in which all links together generate that much key.
 
         The stock of a split link lacks the overhead of the largest required pads. Smaller pads have relatively more.
@@ -306,13 +316,23 @@ class StockTable:
         max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + min(MAX_OVERHEAD_FRACTION * required_pad_bytes, pad_bytes)
         split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
         group_bytes = self.groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
-        reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
+        reservation = _Reservation(
+            has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes, unverified_bytes
+        )
         self._reservations[round_id] = reservation
         (links := self._merge_links()).subtract_pads(reservation)
         for hospital_id in layout.member_ids:
             self._undrawn_round_ids[hospital_id].add(round_id)
         total_rate = float(links.rates.sum())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
+
+    def list_full_holders(self, unverified_bytes: Mapping[int, int]) -> list[int]:
+        """Return the holders that would refuse `unverified_bytes` beside those of the active rounds."""
+        total_bytes = Counter(unverified_bytes)
+        for reservation in self._reservations.values() if unverified_bytes else ():
+            if reservation.ended_at == math.inf:
+                total_bytes.update(reservation.unverified_bytes)
+        return [key for key, item in unverified_bytes.items() if max(item, MAX_UNVERIFIED_PAD_BYTES) < total_bytes[key]]
 
     def get_group_debits(self, round_id: int) -> Mapping[str, float]:
         return self._reservations[round_id].group_bytes
@@ -405,14 +425,29 @@ class StockTable:
 
         No outage lowers them: a link that has yet to report a rate counts with the median of the others.
         """
-        rates, ids = np.zeros((len(hospital_ids), hub_count)), np.array(hospital_ids)
+        rates = self._collect_values(hospital_ids, hub_count, lambda links: links.peak_rates)
+        return np.where(rates > 0, rates, np.median(rates[rates > 0])) if rates.any() else None
+
+    def select_split_links(self, hospital_ids: list[int], hub_count: int) -> Mask:
+        return self._collect_values(hospital_ids, hub_count, lambda links: links.is_split) > 0
+
+    def select_dead_links(self, hospital_ids: list[int], hub_count: int) -> Mask:
+        """Return the reported links that have no stock, and have never had a rate."""
+        return (
+            self._collect_values(hospital_ids, hub_count, lambda links: links.peak_rates + links.stock_bytes == 0) > 0
+        )
+
+    def _collect_values(
+        self, hospital_ids: list[int], hub_count: int, get_values: Callable[[_ReportedLinks], NDArray[Any]]
+    ) -> Floats:
+        values, ids = np.zeros((len(hospital_ids), hub_count)), np.array(hospital_ids)
         for column, hub_id in enumerate(hospital_ids[:hub_count]):
             if links := self._links_by_reporter.get(hub_id):
                 rows = np.searchsorted(ids, links.peer_ids)
                 is_known = ids.take(rows, mode="clip") == links.peer_ids
-                rates[rows[is_known], column] = links.peak_rates[is_known]
-        rates[:hub_count] += rates[:hub_count].T.copy()
-        return np.where(rates > 0, rates, np.median(rates[rates > 0])) if rates.any() else None
+                values[rows[is_known], column] = get_values(links)[is_known]
+        values[:hub_count] += values[:hub_count].T.copy()
+        return values
 
     def export_state(self) -> bytes:
         """Return what a successor cannot learn from the first reports: the links of hospitals that have a full one."""

@@ -1,13 +1,16 @@
 """The part of the status whose cost grows with the number of links."""
 
-from dataclasses import dataclass
+from collections.abc import Collection
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from padsum.coordinator.monitoring.jobs import choose_default_job
 from padsum.coordinator.status import GroupStatus
 from padsum.formatting import MAX_NAMED_COUNT
+from padsum.masking.layout import Layout
 from padsum.protocol.leader.machine import Leader
+from padsum.scheduling.capacity import CapacityGroup
 from padsum.scheduling.decisions import ExcludedHospital, Link
 from padsum.scheduling.network import Mask, Network
 
@@ -71,9 +74,36 @@ def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     network = scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
     pad_bytes = scheduler.required_pad_bytes
     summary = summarize_links(network, pad_bytes, tuple(scheduler.get_excluded_hospitals(now)))
-    groups = tuple(
-        GroupStatus(item.name, item.description, item.bytes_per_s) for item in network.list_limiting_groups()
+    limiting_groups = network.list_limiting_groups(_list_delayed_layouts(leader, now))
+    groups = tuple(GroupStatus(item.name, item.description, item.bytes_per_s) for item in limiting_groups)
+    expires_at = now + CACHE_S_PER_MATRIX_CELL * network.rates.size
+    return LinkAnalysis(leader.term, expires_at, divide_groups(network, limiting_groups), pad_bytes, summary, groups)
+
+
+def divide_groups(network: Network, groups: Collection[CapacityGroup]) -> Network:
+    """Return `network` with no link above an equal part of the stock and the rate of each of `groups` that has it."""
+    if not groups:
+        return network
+    index, is_link = (
+        network.group_index,
+        network.is_reported & np.tri(len(network.rates), network.hub_count, -1, dtype=bool),
     )
-    return LinkAnalysis(
-        leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary, groups
+    is_selected = np.array([group in groups for group in index.groups])
+    max_bytes, max_rates = (
+        index.share_equally(np.where(is_selected, amounts, np.inf), is_link)
+        for amounts in (network.group_stock_bytes, network.group_rates)
     )
+    return replace(
+        network, stock_bytes=np.minimum(network.stock_bytes, max_bytes), rates=np.minimum(network.rates, max_rates)
+    )
+
+
+def _list_delayed_layouts(leader: Leader, now: float) -> list[Layout]:
+    """Return the next round of each running job that waits for key, unless that job is paced and on time."""
+    return [
+        demand.layout
+        for job in leader.jobs.values()
+        if (demand := job.scheduler.key_demand) is not None
+        and now < job.scheduler.key_limited_until
+        and (not job.scheduler.settings.interval_s or job.lateness.find_lateness(now) is not None)
+    ]

@@ -11,10 +11,7 @@ from padsum.protocol.hospital.effects import Effect, Send
 from padsum.protocol.hospital.round import HospitalRound
 from padsum.protocol.messages import MAX_JOB_COUNT
 from padsum.protocol.model import Model
-from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
-
-# The pads of all rounds together whose vector length the hospital cannot compare with a model.
-MAX_UNVERIFIED_PAD_BYTES = 2**30
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_UNVERIFIED_PAD_BYTES
 
 
 @dataclass

@@ -1,0 +1,67 @@
+"""Rounds that the holders' memory, dead links or a trunk limit."""
+
+from collections import Counter
+from functools import partial
+
+import numpy as np
+import pytest
+
+from padsum.coordinator.monitoring.links import divide_groups
+from padsum.masking.layout import Layout, compute_pad_bytes
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.scheduling.capacity import SharedCapacity, Trunk
+from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
+from padsum.scheduling.simulation import Environment, SimulatedJob, Simulation
+from tests.scheduling.test_simulated_schedules import create_rates
+
+POLICY = Policy(1, 11)
+
+
+def create_job(name, value_count, **fields):
+    return SimulatedJob(name, partial(compute_pad_bytes, Task(name, value_count, 127)), **fields)
+
+
+def run_jobs(jobs, environment, duration_s, scheme="striped"):
+    simulation = Simulation(POLICY, RoundSettings(scheme=scheme), jobs, environment)
+    simulation.run_until(lambda _: simulation.now >= duration_s)
+    return simulation.rounds
+
+
+@pytest.mark.parametrize("job_count", [1, 2])
+def test_senders_and_jobs_take_turns_at_hubs_that_cannot_hold_all_their_pads(job_count):
+    jobs = [create_job(str(index), 40_000_000, cohort_ids=range(2, 24)) for index in range(job_count)]
+    rounds = run_jobs(jobs, Environment(create_rates(24, rate=1e9), hub_count=2, initial_age_s=10), 10)
+    for item in rounds:
+        active_rounds = [other for other in rounds if other.opened_at <= item.opened_at < other.ended_at]
+        held_bytes = sum(len(other.layout.contributor_ids) * other.pad_bytes for other in active_rounds)
+        assert held_bytes <= MAX_UNVERIFIED_PAD_BYTES
+    counts = Counter((item.job_name, key) for item in rounds for key in item.participant_ids)
+    assert len(counts) == 22 * job_count and min(counts.values()) >= 2
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_complete_graph_keeps_running_on_the_only_hospitals_without_dead_links_among_them(seed):
+    generator, rates = np.random.default_rng(seed), create_rates(18)
+    is_dead = np.triu(generator.random(rates.shape) < 0.3)
+    clique = generator.choice(18, POLICY.min_participants, replace=False)
+    is_dead[np.ix_(clique, clique)] = False
+    rates[is_dead | is_dead.T] = 0
+    rounds = run_jobs([create_job("job", 1000, interval_s=5)], Environment(rates), 60, scheme="graph")
+    assert len(rounds) >= 10
+
+
+def test_only_a_trunk_that_a_delayed_round_uses_limits_it_and_its_links():
+    trunk = Trunk(tuple(range(12)), tuple(range(12, 24)), 5000)
+    environment = Environment(create_rates(24), capacity=SharedCapacity(trunks=(trunk,)))
+    simulation = Simulation(POLICY, RoundSettings(), [create_job("job", 5000, cohort_ids=range(6, 18))], environment)
+    simulation.run_until(lambda _: len(simulation.rounds) >= 3)
+    network = simulation.scheduler.get_network(range(24), simulation.now)
+    local_layout = Layout("striped", tuple(range(11)), tuple(range(11)))
+
+    assert network.list_limiting_groups([]) == network.list_limiting_groups([local_layout]) == []
+    [group] = network.list_limiting_groups([simulation.rounds[-1].layout])
+    divided = divide_groups(network, [group])
+    assert divided.rates[12:, :12].sum() == pytest.approx(trunk.bytes_per_s)
+    assert divided.stock_bytes[12:, :12].sum() <= network.group_stock_bytes[0] + 1
+    assert (divided.rates[:12, :12] == network.rates[:12, :12]).all()
