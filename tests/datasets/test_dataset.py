@@ -36,6 +36,14 @@ def test_unknown_version_and_truncated_array_are_refused(tmp_path):
         load_dataset(tmp_path)
 
 
+def test_damaged_manifest_is_refused(tmp_path):
+    save_dataset(tmp_path, create_dataset(5))
+    path = tmp_path / "dataset.json"
+    path.write_bytes(path.read_bytes().replace(b'"checksums"', b'"checksumr"'))
+    with pytest.raises(DataError, match=r"dataset\.json: checksum=\d+ does not match"):
+        load_dataset(tmp_path)
+
+
 def test_partition_is_uneven_and_assigns_each_example_once():
     parts = partition_dataset(create_dataset(4000), 40)
     indices = np.concatenate([split.features[:, 0] for part in parts for split in part.splits.values()])

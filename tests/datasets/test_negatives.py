@@ -142,7 +142,7 @@ def test_site_that_has_decided_each_finding_needs_no_further_row(tmp_path, findi
 def test_earlier_import_joins_a_new_job_only_after_its_confirmation(tmp_path, release, label_map, is_refused):
     dataset, directory = import_site(tmp_path, ["pneumonia", "normal"]), tmp_path / "dataset"
     manifest = json.loads((directory / "dataset.json").read_text()) | {"importer_version": release}
-    del manifest["selection"]["unlisted_sources"]
+    del manifest["selection"]["unlisted_sources"], manifest["checksum"]
     (directory / "dataset.json").write_text(json.dumps(manifest))
     earlier = load_dataset(directory)
     assert "--confirm-negatives" in describe_dataset(earlier)

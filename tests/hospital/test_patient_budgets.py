@@ -53,7 +53,7 @@ class Hospital:
     def remove_aliases(self):
         """Give the default data set the format of 0.5.0."""
         manifest = json.loads((path := self.directory / "dataset.json").read_text())
-        del manifest["alias_count"]
+        del manifest["alias_count"], manifest["checksum"]
         path.write_text(json.dumps(manifest))
         self.restart()
 

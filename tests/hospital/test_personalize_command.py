@@ -1,7 +1,15 @@
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from padsum.datasets.policy import Selection, UnlistedSources
 from padsum.datasets.writer import save_dataset
 from padsum.hospital.model_store import ModelStore
+from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.weights import load_weights
+from padsum.operations.personalization import personalize_job
 from tests.support.cluster import run_padsum
 from tests.support.learning import build_dataset, build_job
 
@@ -23,3 +31,13 @@ def test_command_prints_three_aucs_and_changes_nothing_in_the_bundle(config, tmp
     assert load_weights(command[-1]).job.name == "study"
     assert set(bundle_directory.rglob("*")) == expected_paths
     assert "--overwrite" in run_padsum(*command, expected_exit_code=2).stderr
+
+
+async def test_data_set_whose_negatives_may_be_positive_for_the_job_is_refused(config, tmp_path_factory):
+    directory, dataset = tmp_path_factory.mktemp("dataset"), build_dataset(50)
+    save_dataset(directory, replace(dataset, selection=Selection(unlisted_sources=UnlistedSources(others="negative"))))
+    config = structs.replace(config, learning=structs.replace(config.learning, data=directory))
+    job = build_job(label_map={"subtype": dataset.label_names})
+    ModelStore(config.data_directory).write_model(create_model(job))
+    with pytest.raises(JobRefusedError, match="subtype"):
+        await personalize_job(config, None)

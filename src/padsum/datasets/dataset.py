@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources
 from padsum.errors import PadsumError, check_format_version
+from padsum.storage import decode_with_checksum, encode_with_checksum
 
 FORMAT_VERSION: Final = 2
 MANIFEST_NAME: Final = "dataset.json"
@@ -221,6 +222,11 @@ def is_dataset(path: Path) -> bool:
     return find_manifest_path(path).is_file()
 
 
+def encode_manifest(manifest: DatasetManifest) -> bytes:
+    """Releases up to 0.5.0 ignore its checksum, and wrote none."""
+    return msgspec.json.format(encode_with_checksum(manifest, msgspec.json)) + b"\n"
+
+
 def read_manifest(directory: Path) -> DatasetManifest:
     path = find_manifest_path(directory)
     if not is_dataset(directory):
@@ -230,7 +236,7 @@ def read_manifest(directory: Path) -> DatasetManifest:
         version = msgspec.json.decode(content, type=_Versioned).format_version
         if version != 1:
             check_format_version(path, version, FORMAT_VERSION, DataError)
-        return msgspec.json.decode(content, type=DatasetManifest)
+        return decode_with_checksum(content, DatasetManifest, msgspec.json)
     except (OSError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
 

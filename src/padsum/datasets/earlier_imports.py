@@ -3,10 +3,9 @@
 from pathlib import Path
 from typing import Final
 
-import msgspec
 from msgspec.structs import replace
 
-from padsum.datasets.dataset import Dataset, find_manifest_path, read_manifest
+from padsum.datasets.dataset import Dataset, encode_manifest, find_manifest_path, read_manifest
 from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.policy import UnlistedSources
 from padsum.storage import lock_directory, write_durably
@@ -34,5 +33,4 @@ def confirm_negatives(directory: Path) -> None:
         manifest = read_manifest(directory)
         if manifest.selection.unlisted_sources is None:
             selection = replace(manifest.selection, unlisted_sources=UnlistedSources(manifest.label_names))
-            content = msgspec.json.format(msgspec.json.encode(replace(manifest, selection=selection)))
-            write_durably(find_manifest_path(directory), content, b"\n")
+            write_durably(find_manifest_path(directory), encode_manifest(replace(manifest, selection=selection)))

@@ -24,6 +24,7 @@ from padsum.datasets.dataset import (
     Dataset,
     DatasetManifest,
     Examples,
+    encode_manifest,
     find_manifest_path,
     get_array_path,
     get_commit_path,
@@ -157,7 +158,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
     )
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])
-    content = msgspec.json.format(msgspec.json.encode(manifest)) + b"\n"
+    content = encode_manifest(manifest)
     try:
         msgspec.json.decode(content, type=DatasetManifest)
     except msgspec.DecodeError as error:

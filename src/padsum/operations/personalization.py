@@ -1,14 +1,17 @@
 """At a hospital: adapts a stored model to the site's own data set. Nothing leaves the site."""
 
+from msgspec.structs import replace
+
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import get_dataset_directories, read_site_settings
-from padsum.datasets.dataset import DataError, Dataset, load_dataset
+from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.datasets.label_alignment import align_labels
 from padsum.errors import ConfigError
 from padsum.formatting import replace_control_characters
-from padsum.learning.admission import get_data_fields
+from padsum.learning.admission import check_compatibility, check_negatives
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
+from padsum.learning.job import PrivacySettings
 from padsum.learning.model import load_model
 from padsum.learning.personalization import Personalization, personalize_weights
 from padsum.learning.scoring import compute_mean_auc
@@ -25,9 +28,10 @@ async def personalize_job(config: HospitalConfig, job_reference: str | None) -> 
     if model.job.dataset not in directories:
         raise ConfigError(f"{config.name} has no data set for job.dataset={model.job.dataset!r}")
     dataset = align_labels(load_dataset(directories[model.job.dataset]), model.job.labels)
-    for name, value in get_data_fields(model.job, dataset).items():
-        if getattr(model.job, name) != value:
-            raise DataError(f"job.{name}={getattr(model.job, name)!r} differs from this hospital's {value!r}")
+    # The labels must mean what the job's do. The site's limits do not apply, since nothing leaves it.
+    job = replace(model.job, subgroups=(), privacy=PrivacySettings(enabled=False))
+    check_compatibility(job, job.privacy, (job.trainer,), dataset, None)
+    check_negatives(model.progress, dataset)
     return personalize_weights(get_tested_weights(model), dataset), dataset
 
 
