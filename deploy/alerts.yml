@@ -24,7 +24,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No coordinator leads. `padsum status` says what they wait for."}
       - alert: PadsumRoundsStalled
-        expr: max(increase(padsum_rounds_saved_total[15m])) == 0 and max(padsum_job_running) == 1
+        # If all running jobs have intervals above 15 minutes, one must also be late and due.
+        expr: >-
+          max(increase(padsum_rounds_saved_total[15m])) == 0 and max(padsum_job_running) == 1
+          unless (
+            min(padsum_job_interval_seconds and on (job_number) padsum_job_state{state="running"}) > 900
+            unless max(padsum_job_late unless on (job_number) padsum_job_state{cause="pacing"}) == 1
+          )
         for: 15m
         labels: {severity: page}
         annotations: {summary: "A job is running, but no round has been saved."}

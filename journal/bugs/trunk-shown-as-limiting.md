@@ -8,4 +8,4 @@
 
 **Fix.** Only the pools of a job that has recently waited for key count, and of a paced one only if it is late. The dashboard shows a link of a limiting group with at most an equal part of that group's stock and rate.
 
-**Tests.** `tests/scheduling/test_planner_limits.py`, `tests/cluster/test_ended_job_issues.py`.
+**Tests.** `tests/scheduling/test_planner_limits.py`, `tests/cluster/test_job_selection.py`.

@@ -19,4 +19,4 @@ The monitor also adds up the time per cause of waiting, with a decay per round, 
 
 The scheduler has since moved to the [fixed grid](key-allocator.md), and the count restarts at the end of a grid interval. Every missed interval now shows.
 
-**Limits.** A new leader knows only the last saved round, and needs a missed interval of its own.
+At first, a new leader knew only the last saved round. It now [replays the earlier ones](../bugs/handover-hid-a-late-job.md).

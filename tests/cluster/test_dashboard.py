@@ -149,7 +149,7 @@ def alter_snapshots(page, alter_status):
         alter_status(snapshot["status"])
         route.fulfill(json=snapshot)
 
-    page.route("**/api/snapshot", answer)
+    page.route("**/api/snapshot*", answer)
 
 
 def start_next_job(status):

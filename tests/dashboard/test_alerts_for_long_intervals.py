@@ -6,19 +6,34 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.dashboard.metrics import render_metrics
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.statuses import create_status
 
 RULES_PATH = Path(__file__).parents[2] / "deploy/alerts.yml"
 
 
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="needs promtool")
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the rule expects a round in every 30 minutes")
-def test_rounds_of_an_hourly_job_have_not_stalled_after_45_minutes(tmp_path):
-    status = create_status(round_interval_s=3600.0)
-    assert (status.health.level, status.jobs[0].is_late) == ("healthy", False)
+@pytest.mark.parametrize(
+    ("interval_s", "is_late", "waiting_cause", "is_firing"),
+    [
+        (3600, False, "pacing", False),
+        (3600, False, "readiness", False),
+        (3600, True, "pacing", False),
+        (3600, True, "key", True),
+        (180, True, "pacing", True),
+        (0, False, "key", True),
+    ],
+)
+def test_45_minutes_without_a_round_page_only_if_one_is_overdue(
+    tmp_path, interval_s, is_late, waiting_cause, is_firing
+):
+    (job,) = (status := create_status()).jobs
+    job = replace(job, interval_s=interval_s, is_late=is_late, waiting_cause=waiting_cause)
+    status = replace(
+        status, jobs=(job, replace(job, number=job.number + 1, interval_s=1, state="paused", is_late=False))
+    )
     samples = [
         line.rsplit(" ", 1) for line in render_metrics(status).decode().splitlines() if line.startswith("padsum")
     ]
@@ -30,5 +45,4 @@ def test_rounds_of_an_hourly_job_have_not_stalled_after_45_minutes(tmp_path):
     (path := tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [case]}))
     result = subprocess.run(["promtool", "test", "rules", path], capture_output=True, text=True)
     assert result.returncode == 0 or 'alertname="PadsumRoundsStalled"' in result.stdout + result.stderr, result
-    with mark_known_issue():
-        assert result.returncode == 0
+    assert (result.returncode != 0) == is_firing

@@ -1,13 +1,11 @@
 """The metrics agree with the status, beside a paused job and at a replica that has lost its disk."""
 
-import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from padsum.dashboard.metrics import render_metrics
 from tests.simulation.sized_jobs import SizedJobsSimulation
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 from tests.simulation.test_status import read_status, valid_certificate
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 __all__ = ["valid_certificate"]
 
@@ -17,7 +15,6 @@ def list_samples(status, name):
     return [sample for family in families for sample in family.samples if sample.name == name]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the metric is the maximum over paused jobs too")
 def test_hospital_in_every_round_has_missed_none_beside_a_paused_job():
     """PadsumHospitalLeftOut follows this metric."""
 
@@ -34,8 +31,7 @@ def test_hospital_in_every_round_has_missed_none_beside_a_paused_job():
             read_status(simulation, simulation.leader_machine), "padsum_hospital_rounds_since_included"
         )
         values = [sample.value for sample in samples if sample.labels["hospital"] == hospital.name]
-        with mark_known_issue():
-            assert values == [0]
+        assert values == [0]
 
     SizedJobsSimulation(hospital_count=12, link_bytes_per_s=1000, key_lifetime_s=60, timeout_s=3).run(run_jobs)
 

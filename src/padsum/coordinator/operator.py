@@ -20,6 +20,7 @@ from padsum.coordinator.job_index_copies import fetch_job_indexes
 from padsum.coordinator.log_summary import predict_outcomes
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
+from padsum.coordinator.monitoring.earlier_rounds import replay_earlier_rounds
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.retention import complete_prunes, free_disk_space, prune_aggregates
@@ -215,6 +216,8 @@ class OperatorService:
     async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
         with contextlib.suppress(ReplicationError):
             await self.status_builder.recent_rounds.read_new_entries()
+        if (current := self._get_term()) is not None:
+            await replay_earlier_rounds(current.leader, self.archive)
         # A deposed leader must not present its outdated figures as the leader's.
         term = self._get_term() if await self._replica.confirm_leadership() else None
         return self.status_builder.build_status(term, include_links, job_id)

@@ -35,6 +35,8 @@ class History(msgspec.Struct, frozen=True):
     changed_round_id: int
     # Of all jobs: the saved rounds that are part of no model.
     unapplied_round_count: int
+    # Hospitals from this ID on have joined after the job's last round. None while the job is unfinished.
+    next_hospital_id: int | None
 
 
 async def build_history(archive: Archive, job_id: str | None = None) -> History:
@@ -55,6 +57,9 @@ async def build_history(archive: Archive, job_id: str | None = None) -> History:
         (job, "finished" if job.is_finished else job.status) for job in jobs[-MAX_JOB_COUNT:]
     ]
     unapplied_count = sum(job.saved_round_count - job.round_count for job in jobs)
+    next_hospital_id = None
+    if selected is not None and not selected.is_unfinished and selected.roster_indexes:
+        next_hospital_id = (await archive.get_roster(selected.roster_indexes[-1])).next_hospital_id
     return History(
         selected.job_id if selected else None,
         states,
@@ -63,4 +68,5 @@ async def build_history(archive: Archive, job_id: str | None = None) -> History:
         columns,
         timeline.changed_round_id,
         unapplied_count,
+        next_hospital_id,
     )

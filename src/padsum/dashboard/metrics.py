@@ -13,6 +13,7 @@ from padsum.replication.messages import FaultCause
 
 _JOB_GAUGES: list[tuple[str, str, Callable[[JobReport], float | None]]] = [
     ("job_late", "1 while a paced job is behind its intervals.", lambda job: job.is_late),
+    ("job_interval_seconds", "The job's interval, or 0 if it is unpaced.", lambda job: job.interval_s),
     ("job_key_share", "The job's part of the key that recent rounds have taken.", lambda job: job.key_share),
     ("epsilon", "The job's patient-level epsilon so far.", lambda job: job.epsilon),
     ("job_rounds_remaining", "Rounds until the job ends.", lambda job: job.remaining_round_count),

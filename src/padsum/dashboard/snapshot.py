@@ -39,7 +39,7 @@ class EvaluationPoint(msgspec.Struct, frozen=True):
 
 
 class DashboardSnapshot(msgspec.Struct, frozen=True):
-    """`evaluations` replaces those of `status.job`."""
+    """`evaluations` replaces those of `status.job`. `status.hospitals` have their state in that job."""
 
     status: FederationStatus
     job_state: str | None
@@ -68,6 +68,8 @@ class SnapshotSource:
 
     async def _build_snapshot(self, job_id: str | None) -> DashboardSnapshot:
         status = await self._operators.get_status(include_links=False, job_id=job_id)
+        hospitals = self._operators.status_builder.describe_job_hospitals(status)
+        status = msgspec.structs.replace(status, hospitals=hospitals)
         if (links := self._operators.status_builder.links) is None:
             return build_snapshot(status, None)
         if self._link_grid is None or self._link_grid[0] is not links:

@@ -12,6 +12,7 @@ from padsum.learning.report import markup
 
 _MAX_CHANCE_AUC: Final = 0.55  # Random parameters are not independent of the labels.
 _BAR_WIDTH: Final = 30
+_NO_AUC_MARK: Final = "\N{MULTIPLICATION SIGN}"
 _WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
 _MEAN_COLOR, _LABEL_COLOR, _GRID_COLOR = "#0b5cad", "#b9c7d6", "#e3e3e3"
 
@@ -134,6 +135,11 @@ def build_curve(progress: JobProgress) -> ElementTree.Element:
         auc = item.mean_auc or 0.0
         add_line([(item.round_count, auc + sign * item.standard_error) for sign in (-1, 1)], _MEAN_COLOR, 1)
         add_element("circle", cx=get_x(item.round_count), cy=get_y(auc), r=3, fill=_MEAN_COLOR)
+    if noisy_counts := [item.round_count for item in progress.evaluations if item.mean_auc is None]:
+        legend = f"{_NO_AUC_MARK} {len(noisy_counts)} of {len(progress.evaluations)} evaluations without an AUC"
+        add_element("text", f"{legend}: too noisy, or too few patients", x=_MARGIN, y=46)
+        for round_count in noisy_counts:
+            add_element("text", _NO_AUC_MARK, x=get_x(round_count), y=_HEIGHT - _MARGIN - 4, text_anchor="middle")
     return root
 
 

@@ -15,7 +15,7 @@ from padsum.coordinator.monitoring.links import LinkAnalysis, analyze_links
 from padsum.coordinator.monitoring.recent_rounds import RecentRounds
 from padsum.coordinator.monitoring.verdict import judge_federation
 from padsum.coordinator.replica import RoundReplica
-from padsum.coordinator.status import ActiveRound, FederationStatus, LinkProblem, Verdict
+from padsum.coordinator.status import ActiveRound, FederationStatus, HospitalStatus, LinkProblem, Verdict
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath.routes import LARGE_ROSTER_SIZE
 from padsum.datapath.status import AggregatorStatus
@@ -44,6 +44,8 @@ class StatusBuilder:
         self.links: LinkAnalysis | None = None
         self.recent_rounds = RecentRounds(replica)
         self._cached: tuple[object, float, dict[str, FederationStatus]] | None = None
+        # Behind the last status of a leader: the log's state, and the cohort of each active job.
+        self._state, self._cohorts = LogState(), dict[str, tuple[HospitalStatus, ...]]()
         self._config = config
         self._list_aggregators = list_aggregators
         self._replica = replica
@@ -69,6 +71,16 @@ class StatusBuilder:
             return status
         return replace(status, links=tuple(term.leader.stock.get_links(get_monotonic_time())))
 
+    def describe_job_hospitals(self, status: FederationStatus) -> tuple[HospitalStatus, ...]:
+        """Return the hospitals of the last `status` with their last round in its job, and their state in that."""
+        job = self._state.get_job(status.job_id)
+        cohort = {item.hospital_id: item for item in self._cohorts.get(status.job_id, ())}
+        return tuple(
+            cohort.get(key := item.hospital_id)
+            or replace(item, last_included_round_id=job.get_included_round_id(key) or None)
+            for item in status.hospitals
+        )
+
     def _build_statuses(self, term: LeaderTerm | None, state: LogState) -> dict[str, FederationStatus]:
         """Return by job ID the status that describes that job."""
         status, now = self._describe_replica(state), get_monotonic_time()
@@ -92,7 +104,13 @@ class StatusBuilder:
             return {job_id: replace(view, health=verdict, jobs=reports) for job_id, view in views.items()}
         judged_ids = [key for key, job in state.jobs.items() if job.is_active] or [choose_default_job(state)]
         findings = self._collect_findings(term, [views[job_id] for job_id in judged_ids], now)
-        hospitals = merge_hospitals([findings.other_hospitals, *(job.status.hospitals for job in findings.jobs)])
+        self._state, self._cohorts = state, {job.status.job_id: job.status.hospitals for job in findings.jobs}
+        # No round can lower the count of a job that is not running.
+        cohorts = (
+            cohort if state.get_job(key).is_running else [replace(item, missed_round_count=0) for item in cohort]
+            for key, cohort in self._cohorts.items()
+        )
+        hospitals = merge_hospitals([findings.other_hospitals, *cohorts])
         verdict, waits = judge_federation(status, findings)
         reports = tuple(replace(report, **waits.get(report.job_id, {})) for report in reports)
         return {

@@ -17,8 +17,10 @@ const MAX_REPLY_DELAY_MS = 3000;
 const AGE_INTERVAL_MS = 500;
 
 const state = { snapshot: null, jobHistory: null, receivedAt: 0, requestedAt: null, hasFailed: false };
-// The ID of the job that the viewer has chosen. Until then the coordinator chooses.
+// The ID of the job that the viewer has chosen. Until then the page shows `followedJobId`, or the coordinator chooses.
 let selectedJobId = null;
+let followedJobId = null;
+let activeJobIds = new Set();
 let polling = new AbortController();
 
 function renderAge() {
@@ -46,13 +48,22 @@ function renderPage() {
   else for (const render of [renderFigures, renderJobs, renderJob, renderLinks, renderHospitals]) render(snapshot, jobHistory);
 }
 
+/** Stay with the shown job until it ends or another starts. */
+function updateFollowedJob({ jobs, job_id }) {
+  const activeJobs = jobs.filter((job) => ["running", "paused"].includes(job.state));
+  const started = activeJobs.findLast((job) => job.state === "running" && !activeJobIds.has(job.job_id));
+  followedJobId = (started ?? activeJobs.find((job) => job.job_id === job_id))?.job_id ?? null;
+  activeJobIds = new Set(activeJobs.map((job) => job.job_id));
+}
+
 const addJob = (path, jobId) => (jobId ? `${path}?job=${jobId}` : path);
 
 async function loadSnapshot(signal) {
   const jobId = state.snapshot?.status.job_id;
   state.requestedAt = Date.now();
   try {
-    Object.assign(state, { snapshot: await fetchJson(addJob("api/snapshot", selectedJobId), signal), receivedAt: Date.now(), hasFailed: false });
+    Object.assign(state, { snapshot: await fetchJson(addJob("api/snapshot", selectedJobId ?? followedJobId), signal), receivedAt: Date.now(), hasFailed: false });
+    updateFollowedJob(state.snapshot.status);
   } catch (error) {
     if (signal.aborted) return;
     if (error instanceof TokenError) return showLogin(error.message);

@@ -28,7 +28,7 @@ export function renderHospitals({ status }, jobHistory) {
   const columns = jobHistory?.columns ?? [];
   const savedCount = sumValues(columns.map(({ bucket }) => bucket.saved_count));
   const counts = new Map(jobHistory?.hospital_ids.map((id, index) => [id, sumValues(columns.map((column) => column.inclusion_counts[index]))]));
-  const cohortIds = new Set(listCohortIds(status));
+  const cohortIds = new Set(listCohortIds(status, jobHistory));
   rows = status.hospitals.map((hospital) => {
     const problem = problems.get(hospital.hospital_id);
     const linkProblem = problem?.cause === "hospital_excluded" ? problem.detail : problem?.subject && `reports a problem with ${problem.subject}`;

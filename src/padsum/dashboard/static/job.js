@@ -7,9 +7,15 @@ const MIN_COLUMN_COUNT = 40;
 const MAX_ROW_COUNT = 100;
 const charts = Object.fromEntries(["rounds", "auc", "epsilon", "participants"].map((id) => [id, new Chart(id)]));
 
-/** Return the IDs of the selected job's cohort. */
-export const listCohortIds = ({ jobs, job_id, hospitals }) => (
-  jobs.find((job) => job.job_id === job_id)?.hospital_ids ?? hospitals.map((item) => item.hospital_id)
+/** Return the IDs of the selected job's cohort, without the hospitals that have joined since its end. */
+export function listCohortIds({ jobs, job_id, hospitals }, jobHistory) {
+  const ids = jobs.find((job) => job.job_id === job_id)?.hospital_ids ?? hospitals.map((item) => item.hospital_id);
+  return ids.filter((id) => id < (jobHistory?.next_hospital_id ?? Infinity));
+}
+
+/** Say why a job has no validation AUC. */
+export const describeMissingEvaluation = (job) => (
+  { evaluation: "`padsum report` has this job's test results", count: "a count evaluates no model" }[job?.job.kind] ?? "no evaluation yet"
 );
 export const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -18,9 +24,10 @@ function describeBucket(bucket) {
   return `${noun} ${formatRange(bucket.first_round_id, bucket.last_round_id)}, ${formatTime(bucket.end_wall_time)}`;
 }
 
-function renderParticipation(status, { columns, hospital_ids, rounds_per_column }) {
+function renderParticipation(status, jobHistory) {
+  const { columns, hospital_ids, rounds_per_column } = jobHistory;
   const indexes = new Map(hospital_ids.map((id, index) => [id, index]));
-  const ids = [...new Set([...hospital_ids, ...listCohortIds(status)])].sort((a, b) => a - b);
+  const ids = [...new Set([...hospital_ids, ...listCohortIds(status, jobHistory)])].sort((a, b) => a - b);
   const groupSize = Math.ceil(ids.length / MAX_ROW_COUNT);
   const groups = ids.flatMap((_, index) => (index % groupSize ? [] : [ids.slice(index, index + groupSize)]));
   const countUpdates = (row, column) => sumValues(groups[row].map((id) => columns[column].inclusion_counts[indexes.get(id)] ?? 0));
@@ -46,8 +53,8 @@ function renderParticipation(status, { columns, hospital_ids, rounds_per_column 
   renderLegend("rounds-legend", entries, rounds_per_column > 1 ? `${formatCount(rounds_per_column)} rounds per column, by round ID` : "columns by round ID");
 }
 
-function renderCurves(status, { columns, hospital_ids }) {
-  const { job } = status;
+function renderCurves(status, jobHistory) {
+  const [{ job }, { columns, hospital_ids }] = [status, jobHistory];
   const rows = columns.filter(({ bucket }) => bucket.saved_count).map((column) => ({ ...column, x: column.bucket.job_round_count }));
   const drawCurve = (chart, points, limit) => {
     const maxY = Math.max(limit, ...points.map((point) => point.y));
@@ -57,7 +64,7 @@ function renderCurves(status, { columns, hospital_ids }) {
     const y = sumValues(inclusion_counts) / bucket.saved_count;
     return { x, y, text: `${describeBucket(bucket)}\n${+y.toFixed(1)} hospitals per sum` };
   });
-  if (rows.length) drawCurve(charts.participants, participants, listCohortIds(status).length || hospital_ids.length);
+  if (rows.length) drawCurve(charts.participants, participants, listCohortIds(status, jobHistory).length || hospital_ids.length);
   else charts.participants.drawNotice("no saved round yet");
   const epsilons = rows.filter(({ epsilon }) => epsilon !== null).map(({ x, bucket, epsilon }) => (
     { x, y: epsilon, text: `${describeBucket(bucket)}\nε = ${epsilon.toFixed(2)}` }
@@ -67,7 +74,7 @@ function renderCurves(status, { columns, hospital_ids }) {
 }
 
 function renderEvaluations({ evaluations, status: { job, is_leader } }) {
-  if (!evaluations.length) return charts.auc.drawNotice(is_leader ? "no evaluation yet" : "unknown without a leader");
+  if (!evaluations.length) return charts.auc.drawNotice(is_leader ? describeMissingEvaluation(job) : "unknown without a leader");
   if (evaluations.at(-1).is_vote_only) return charts.auc.drawNotice("this job's evaluations are votes");
   const points = evaluations.map(({ round_count, mean_auc, standard_error, text, label_texts }) => {
     const lines = label_texts.length > 1 ? label_texts.map((auc, index) => `${job.job.labels[index]}: ${auc}`) : [];

@@ -13,10 +13,11 @@ function createName(status, { job_id, name }) {
   return createElement("button", { "data-job": job_id, "aria-pressed": job_id === status.job_id }, name || UNKNOWN);
 }
 
-function describeSchedule({ is_leader }, { state, interval_s, is_late, on_time_interval_count, interval_count }) {
+function describeSchedule({ is_leader }, { state, interval_s, is_late, waiting_cause, on_time_interval_count, interval_count }) {
   if (!interval_s) return "unpaced";
   if (!is_leader || state !== "running") return `every ${interval_s} s`;
-  const badge = is_late ? createBadge("late", "warning") : createBadge("on time", "healthy");
+  const problem = is_late ? "late" : waiting_cause === "hospitals" && "lacks hospitals";
+  const badge = problem ? createBadge(problem, "warning") : createBadge("on time", "healthy");
   const title = `${on_time_interval_count} of ${interval_count} intervals under this leader have had a round`;
   return createElement("span", { title }, badge, ` every ${interval_s} s`);
 }
@@ -26,7 +27,18 @@ export function summarizeJobs(status) {
   return [...new Set(states)].map((state) => `${states.filter((item) => item === state).length} ${state}`).join(", ");
 }
 
-export function renderJobs({ status }, jobHistory) {
+/** A row's elements are reused for another job when the rows above it change. */
+export function renderJobs(snapshot, jobHistory) {
+  const focused = document.activeElement;
+  const [jobId, table] = [focused?.dataset.job, focused?.closest("table")];
+  renderTables(snapshot, jobHistory);
+  if (jobId === undefined || (focused.isConnected && focused.dataset.job === jobId && focused.offsetParent)) return;
+  focused.blur();
+  const buttons = [table, getElement("jobs")].flatMap((item) => [...item.querySelectorAll("button")]);
+  buttons.find((button) => button.dataset.job === jobId)?.focus({ preventScroll: true });
+}
+
+function renderTables({ status }, jobHistory) {
   const jobs = listUnfinishedJobs(status);
   getElement("unfinished-section").hidden = !jobs.length;
   renderInto("job-count", summarizeJobs(status));

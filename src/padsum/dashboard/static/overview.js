@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, renderInto, renderTable } from "./dom.js";
 import { UNKNOWN, formatBytes, formatCount, formatDuration } from "./format.js";
-import { sumValues } from "./job.js";
+import { describeMissingEvaluation, listCohortIds, sumValues } from "./job.js";
 import { createJobBadge, listUnfinishedJobs, summarizeJobs } from "./jobs.js";
 import { getToken } from "./session.js";
 
@@ -83,8 +83,8 @@ function renderReplicas({ status, coordinator_id, dashboards }, isStale) {
 }
 
 /** Return the value and the detail of the AUC figure. */
-function describeEvaluation(evaluation) {
-  if (!evaluation) return [UNKNOWN, "no evaluation yet"];
+function describeEvaluation(job, evaluation) {
+  if (!evaluation) return [UNKNOWN, describeMissingEvaluation(job)];
   const [text, round] = [evaluation.text.replace("+-", "±"), `at round ${formatCount(evaluation.round_count)}`];
   if (evaluation.is_vote_only) return [UNKNOWN, `${text} ${round}`];
   if (evaluation.mean_auc === null) return [UNKNOWN, `too noisy or too few patients ${round}`];
@@ -96,11 +96,13 @@ function listJobFigures({ status, job_state, evaluations }) {
   const [{ job }, latest] = [status, evaluations.at(-1)];
   const reason = status.is_leader ? "no job" : "unknown without a leader";
   if (!job) return ["Job", "Validation AUC", "Privacy spent (ε)"].map((name) => [name, UNKNOWN, reason]);
-  const { name, rounds, privacy } = job.job;
+  const { name, rounds, privacy, kind = "training" } = job.job;
+  const age = status.model_age_s === null || kind !== "training" ? "" : ` · model changed ${formatDuration(status.model_age_s)} ago`;
+  const width = status.field_bits ? ` · field width ${status.field_bits.toFixed(1)} bits` : "";
   const unit = job.has_record_level_rounds ? "record" : "patient";
   return [
-    ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
-    ["Validation AUC", ...describeEvaluation(latest)],
+    ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name + age + width],
+    ["Validation AUC", ...describeEvaluation(job, latest)],
     privacy.enabled
       ? ["Privacy spent (ε)", `${status.is_epsilon_bound ? "≤ " : ""}${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
       : ["Privacy spent (ε)", status.closed_round_count ? "unlimited" : "none", "differential privacy is off"],
@@ -128,7 +130,8 @@ export function renderFigures(snapshot, jobHistory) {
   const { policy, drawn_key_bytes, used_key_bytes, update_count } = status;
   renderInto("federation", status.federation_name);
   renderInto("policy", `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · roster version ${status.roster_version}`);
-  const age = status.model_age_s === null ? "" : ` · model changed ${formatDuration(status.model_age_s)} ago`;
+  const cohortIds = new Set(listCohortIds(status, jobHistory));
+  const availableCount = available_ids.filter((id) => cohortIds.has(id)).length;
   const deviceKey = ["discarded", "buffered"].filter((name) => status[`${name}_key_bytes`])
     .map((name) => ` · ${formatBytes(status[`${name}_key_bytes`])} ${name}`).join("");
   const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
@@ -136,11 +139,11 @@ export function renderFigures(snapshot, jobHistory) {
   const unapplied = unappliedCount ? `${formatCount(unappliedCount)} not applied · ` : "";
   const figures = [
     ...listJobFigures(snapshot),
-    ["Hospitals available", status.is_leader ? `${available_ids.length} of ${status.hospitals.length}` : UNKNOWN, `a round needs ${policy.min_participants}`],
-    ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${unapplied}${formatCount(status.abandoned_round_count)} abandoned${age}`],
+    ["Hospitals available", status.is_leader ? `${availableCount} of ${cohortIds.size}` : UNKNOWN, `a round needs ${policy.min_participants}`],
+    ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${unapplied}${formatCount(status.abandoned_round_count)} abandoned`],
     ...listRateFigures(snapshot, jobHistory),
     ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
-    ["Key per update, all jobs", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
+    ["Key per update, all jobs", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, ""],
     ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${deviceKey}${expired}`],
   ];
   renderInto("figures", ...figures.map(([name, value, detail]) => createElement(

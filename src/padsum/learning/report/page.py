@@ -27,7 +27,8 @@ SubgroupMetrics: TypeAlias = dict[str, dict[str, dict[str, Estimate | None]]]  #
 
 _STYLE: Final = (
     "body{font:15px/1.45 system-ui,sans-serif;color:#1c2530;max-width:1080px;margin:2em auto;padding:0 1em}"
-    "h2{margin-top:1.8em;border-bottom:1px solid #ccd}.table{overflow-x:auto;margin:1em 0}"
+    "h1,p,figcaption{overflow-wrap:anywhere}h2{margin-top:1.8em;border-bottom:1px solid #ccd}"
+    ".table{overflow-x:auto;margin:1em 0}"
     "table{border-collapse:collapse;font-size:13px;font-variant-numeric:tabular-nums}"
     "th,td{text-align:left;padding:3px 18px 3px 0;border-bottom:1px solid #eee}"
     "figure{display:inline-block;margin:.6em 1em .6em 0;break-inside:avoid}figcaption{font-weight:600}"

@@ -90,6 +90,8 @@ class JobCoordinator:
         self.boundary = JobBoundary(self._handle_failure)
         self._status = state.get_job(job_id).status
         self.lateness = LatenessMonitor(self.scheduler.grid)
+        # The job as an earlier leader has left it, and the wall time minus the monotonic time at that moment.
+        self.inherited_job, self.wall_time_offset_s = JobState(), 0.0
         # The base-2 logarithm of the last plan's prime.
         self.field_bits: float | None = None
         # How long the last round took, from its plan to its last entry.
@@ -136,6 +138,8 @@ class JobCoordinator:
             self._set_schedule(job, due_at := now - (wall_time - job.scheduled_wall_time))
             if job.saved_wall_time is not None and job.saved_wall_time >= job.scheduled_wall_time:
                 self.scheduler.inherit_round(wall_time - job.saved_wall_time, now)
+                self.lateness.lacks_rounds = bool(self.scheduler.grid.interval_s)
+                self.inherited_job, self.wall_time_offset_s = job, wall_time - now
             self.lateness.start_intervals(max(min(due_at, now), self.scheduler.due_at))
         effects: list[Effect] = []
         for entry, round_ in zip(job.closed_entries, self.rounds.values(), strict=True):

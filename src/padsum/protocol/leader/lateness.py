@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final
 
@@ -38,12 +39,23 @@ class LatenessMonitor:
         self._durations_s: dict[str, float] = {}
         self._reasons: dict[str, str] = {}
         self._cause, self._observed_at = "", 0.0
+        # Whether earlier leaders' rounds may still decide the lateness, and `replay_rounds` has not supplied them.
+        self.lacks_rounds = False
 
     def start_intervals(self, started_at: float) -> None:
         """The job runs. This has no effect on an unpaced job, or if its intervals are already counted."""
         if self._interval_s and math.isinf(self._counted_since):
             self._counted_since = self._started_at = self._served_until = self._grid.get_start(started_at)
             self._saved_times.append(started_at)
+
+    def replay_rounds(self, started_at: float, saved_times: Sequence[float]) -> None:
+        """Count from `started_at` instead, since which earlier leaders have saved rounds at `saved_times`."""
+        replayed = LatenessMonitor(self._grid)
+        replayed.start_intervals(started_at)
+        for saved_at in (*saved_times, *list(self._saved_times)[1:]):
+            replayed.record_saved_round(saved_at)
+        self._counted_since, self._saved_count = replayed._counted_since, replayed._saved_count
+        self._saved_times, self.lacks_rounds = replayed._saved_times, False
 
     def record_delay(self, cause: str, reason: str, now: float) -> None:
         """From `now` on, the job waits for `cause`. An empty one means that no round is due."""
@@ -60,6 +72,7 @@ class LatenessMonitor:
         if self._grid.get_end(now) > self._served_until:
             self._served_count, self._served_until = self._served_count + 1, self._grid.get_end(now)
         times = self._saved_times
+        self.lacks_rounds &= len(times) <= ON_SCHEDULE_ROUND_COUNT
         times.append(now)
         self._saved_count += 1
         if now - times[0] <= (len(times) - 1) * MAX_PERIOD_FACTOR * self._interval_s:
