@@ -2,7 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from padsum.hospital.jobs import HospitalJobs
+from padsum.protocol.leader.job import JobCoordinator
 from tests.simulation.devices import DeviceService
 from tests.simulation.sized_jobs import SizedJobsSimulation
 
@@ -26,7 +29,11 @@ def check_job_is_not_starved(simulation, job_id, other_job_id, timeout_s):
     assert has_round
 
 
-def test_small_job_with_a_long_interval_does_not_starve_a_large_job():
+@pytest.mark.parametrize("needs_long_timeout", [False, True])
+def test_small_job_with_a_long_interval_does_not_starve_a_large_job(monkeypatch, needs_long_timeout):
+    if needs_long_timeout:
+        monkeypatch.setattr(JobCoordinator, "choose_min_timeout", JobCoordinator.choose_timeout)
+
     def run_jobs(simulation):
         simulation.start_job("a", value_count=6, interval_s=3600)
         assert simulation.wait_for_round("a", 30)

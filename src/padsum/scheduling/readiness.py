@@ -90,6 +90,8 @@ class ReadinessPolicy:
         self._table = table
         self.settings = settings
         self._opened_at = -math.inf
+        # The last opening that followed a whole grace period.
+        self._timed_out_at = -math.inf
         # Since when the next round, and the last one, could have opened with `min_participants`.
         self._possible_since = self._last_possible_since = math.inf
 
@@ -113,6 +115,8 @@ class ReadinessPolicy:
 
     def record_open(self, min_cycle_s: float, now: float) -> None:
         """`min_cycle_s` is what the key and a round's own duration allow."""
+        if now >= self.get_deadline(requires_full_participation=False):
+            self._timed_out_at = now
         if math.isfinite(self._opened_at):
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
@@ -177,7 +181,9 @@ class ReadinessPolicy:
         # A hospital that is late by some time is expected after as much again.
         delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
         # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
-        min_count = safe_count if now < deadline else 0
+        # Nor is it worth a second futile wait for the same hospital.
+        is_abandoned = is_awaited & (missing_since < self._timed_out_at)
+        min_count = min(safe_count, ready_count + int(np.count_nonzero(is_awaited & ~is_abandoned))) * (now < deadline)
         expected_count = ready_count + int(np.count_nonzero(is_awaited))
         self.required_count = expected_count
         if not requires_full_participation:
