@@ -145,7 +145,7 @@ def test_links_that_never_hold_a_centering_round_are_not_approved():
     assert "The links sustain a round" not in output
 
 
-@pytest.mark.parametrize(("rate", "cadence_s", "lifetime_s"), [(33, 780, 900), (182, 115, 160)])
+@pytest.mark.parametrize(("rate", "cadence_s", "lifetime_s"), [(28, 780, 900), (182, 115, 160)])
 def test_links_that_never_hold_a_leaders_first_training_round_are_not_approved(rate, cadence_s, lifetime_s):
     arguments = "--hospitals", 12, "--cadence", cadence_s, "--lifetime", lifetime_s
     assert "The links sustain a round" not in run_plan(*arguments, "--rate", rate)

@@ -41,7 +41,8 @@ def test_unlimited_key_lifetime_gives_the_verdict_of_a_long_one(scheme):
 
 
 def test_configured_timeout_decides_how_long_key_is_usable():
-    """Of 900 s, the default timeout leaves 828 and the longer one 630."""
+    """Of 900 s, the default timeout leaves at least 828 and the longer one 630, whatever the interval."""
+    assert create_capacity(rate=18.5).check_job(JOB, 3600)
     assert 630 < create_capacity(rate=18.5).check_job(JOB, 60).period_s < 828
     with pytest.raises(ConfigError, match="can never hold"):
         create_capacity(rate=18.5, timeout_s=300.0).check_job(JOB, 60)

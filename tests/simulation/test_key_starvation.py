@@ -32,13 +32,22 @@ def check_job_is_not_starved(simulation, job_id, other_job_id, timeout_s):
 @pytest.mark.parametrize("needs_long_timeout", [False, True])
 def test_small_job_with_a_long_interval_does_not_starve_a_large_job(monkeypatch, needs_long_timeout):
     if needs_long_timeout:
-        monkeypatch.setattr(JobCoordinator, "choose_min_timeout", JobCoordinator.choose_timeout)
+        choose_timeout = JobCoordinator.choose_timeout
+        monkeypatch.setattr(JobCoordinator, "choose_timeout", lambda job, **_: choose_timeout(job))
 
     def run_jobs(simulation):
         simulation.start_job("a", value_count=6, interval_s=3600)
         assert simulation.wait_for_round("a", 30)
         simulation.start_job("b", value_count=16_000, interval_s=0)
         check_job_is_not_starved(simulation, "b", "a", timeout_s=100)
+
+    SizedJobsSimulation(hospital_count=12, link_bytes_per_s=60, key_lifetime_s=100, timeout_s=5).run(run_jobs)
+
+
+def test_long_interval_does_not_starve_its_own_job():
+    def run_jobs(simulation):
+        simulation.start_job("a", value_count=16_000, interval_s=3600)
+        assert simulation.wait_for_round("a", 100)
 
     SizedJobsSimulation(hospital_count=12, link_bytes_per_s=60, key_lifetime_s=100, timeout_s=5).run(run_jobs)
 

@@ -191,15 +191,12 @@ def build_report(
         # Only a saved sum narrows the field, so the links must hold the key of a leader's first round too.
         first_sizer = create_sizer(compressed_job, policy, conditions.has_split_pools, is_first_round=True)
         first_round_factor = max(first_sizer(count, 0, 1) / sizer(count, 0, 1), 1)
-        paced_lifetime_s, unpaced_lifetime_s = (
-            compute_usable_lifetime(compressed_job, policy, RoundSettings(interval_s=interval_s), lifetime_s)
-            for interval_s in (cadence_s, 0)
-        )
+        usable_lifetime_s = compute_usable_lifetime(compressed_job, policy, RoundSettings(), lifetime_s)
         longest_paced_s, longest_unpaced_s = (
             max(first_round_factor * period_s, statistic_period_s) for period_s in (paced_period_s, budget.period_s)
         )
-        rate_factor = max(paced_period_s / cadence_s, longest_paced_s / paced_lifetime_s)
-        return _describe_budget(budget, links, rate_factor, longest_unpaced_s > unpaced_lifetime_s)
+        rate_factor = max(paced_period_s / cadence_s, longest_paced_s / usable_lifetime_s)
+        return _describe_budget(budget, links, rate_factor, longest_unpaced_s > usable_lifetime_s)
 
     count = len(links.names)
     degree = choose_sparse_degree(count, policy)

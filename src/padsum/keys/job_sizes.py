@@ -84,11 +84,12 @@ def list_statistic_rounds(progress: JobProgress) -> list[JobProgress]:
 
 
 def compute_usable_lifetime(job: JobSpec, policy: Policy, settings: RoundSettings, lifetime_s: float) -> float:
-    """Return the age up to which a new leader counts key as stock. The interval and the update raise its timeout."""
+    """Return the age up to which a new leader counts key as stock for a job that needs it. A large update lowers it."""
     timing = Timing(settings, AvailabilityTable(), Traffic())
     value_count = max(math.ceil(job.parameter_count / job.block_count), STATISTIC_LENGTH)
     timing.is_key_expiring = True
-    return lifetime_s - STOCK_LIFETIME_FACTOR * timing.choose_timeout(value_count, policy.min_participants, lifetime_s)
+    timeout_s = timing.choose_timeout(value_count, policy.min_participants, lifetime_s, follows_interval=False)
+    return lifetime_s - STOCK_LIFETIME_FACTOR * timeout_s
 
 
 def create_workload_job(
@@ -100,7 +101,7 @@ def create_workload_job(
         value_count=math.ceil(job.parameter_count / job.block_count),
         sizer=create_sizer(job, policy, is_buffered),
         first_sizer=create_sizer(job, policy, is_buffered, is_first_round=True),
-        usable_lifetime_s=compute_usable_lifetime(job, policy, RoundSettings(interval_s=interval_s), lifetime_s),
+        usable_lifetime_s=compute_usable_lifetime(job, policy, RoundSettings(), lifetime_s),
         cohort_ids=job.hospital_ids or (),
         interval_s=interval_s,
         weight=weight,

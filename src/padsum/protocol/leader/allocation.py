@@ -27,12 +27,12 @@ MIN_USABLE_FRACTION = 1 - STOCK_LIFETIME_FACTOR * 2 * LIFETIME_FRACTION
 class _RunningJob:
     weight: float
     interval_s: float
-    # Of its next plan: the timeout that it prefers, and the one that its measured transfers need.
+    # Of its next plan: the timeout that it prefers, and the one that its transfers need.
     timeout_s: float = 0.0
     min_timeout_s: float = 0.0
     # It opens no round before this time.
     idle_until: float = -math.inf
-    # Whether a longer timeout than its own could leave too little key for its round.
+    # Whether a timeout above `min_timeout_s` could leave too little key for its round.
     needs_key_lifetime: bool = False
 
     def limit_timeout(self, max_timeout_s: float) -> float:
@@ -67,7 +67,7 @@ class RoundOpener:
         # The jobs whose last decision lacked a stock report.
         self._unreported_jobs: dict[str, JobCoordinator] = {}
         self._key_limited_until = -math.inf
-        # The shortest timeout among the jobs that need the key's lifetime.
+        # The shortest `min_timeout_s` among the jobs that need the key's lifetime.
         self._max_timeout_s = math.inf
         # Until then, a release waits for the inherited jobs whose models are being loaded.
         self._loading_deadline = math.inf
@@ -152,13 +152,15 @@ class RoundOpener:
     def _update_timeout(self, job: JobCoordinator, now: float) -> list[Effect]:
         """The jobs share one stock report, which counts only the key that outlives any of their next plans.
 
-        Beside a job that `needs_key_lifetime`, the others get a longer timeout only for transfers that need it, and it
-        counts only from shortly before their round.
+        While a job `needs_key_lifetime`, no interval raises a timeout above that job's. One that transfers have raised
+        counts only from shortly before its round.
         """
         sessions, running, jobs = self._shared.sessions, self._running_jobs[job.job_id], self._running_jobs.values()
-        running.timeout_s, running.min_timeout_s = job.choose_timeout(), job.choose_min_timeout()
+        running.timeout_s = running.min_timeout_s = job.choose_timeout()
+        if running.interval_s:
+            running.min_timeout_s = job.choose_timeout(follows_interval=False)
         max_s = self._max_timeout_s = min(
-            (item.timeout_s for item in jobs if item.needs_key_lifetime), default=math.inf
+            (item.min_timeout_s for item in jobs if item.needs_key_lifetime), default=math.inf
         )
         # Each job decides again, and gets a new report, within this time.
         due_at = now + (len(jobs) + 1) * self._shared.stock.max_report_age_s

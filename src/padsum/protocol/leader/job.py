@@ -387,15 +387,10 @@ class JobCoordinator:
             return math.inf
         return self._get_successor_time(next(reversed(self.rounds.values())))
 
-    def choose_timeout(self) -> float:
+    def choose_timeout(self, follows_interval: bool = True) -> float:
         _, quorum_s, shortest_s = self._sessions.get_key_lifetimes()
-        min_participants = self._shared.policy.min_participants
-        return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_s)
-
-    def choose_min_timeout(self) -> float:
-        """Return the timeout without the time that is not known to be needed."""
-        quorum_s, min_participants = self._sessions.get_key_lifetimes().quorum_s, self._shared.policy.min_participants
-        return self.timing.choose_timeout(self.model.task.length, min_participants, quorum_s, shortest_lifetime_s=0.0)
+        value_count, min_participants = self.model.task.length, self._shared.policy.min_participants
+        return self.timing.choose_timeout(value_count, min_participants, quorum_s, shortest_s, follows_interval)
 
     def plan_round(self, round_id: int, timeout_s: float, allocation: Allocation, now: float) -> PlannedRound | Wait:
         """Return a round for `open_round`, or set `wait`."""
