@@ -166,8 +166,9 @@ def test_recovery_property_catches_planted_stall(monkeypatch, name):
     pytest.fail(f"no seed below {MAX_SEED_COUNT} stalls")
 
 
-def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_line():
-    SmallRecoverySimulation(7203013).run()
+@pytest.mark.parametrize("seed", [39, 7203013])
+def test_unpaced_rounds_keep_their_rate_while_the_spare_hospital_has_a_stalled_line(seed):
+    SmallRecoverySimulation(seed).run()
 
 
 class SettledRateSimulation(RecoverySimulation):

@@ -7,12 +7,13 @@ A hospital that returns counts only net of those that will fail meanwhile (journ
 """
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
+from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState, get_ids
 from padsum.scheduling.failures import WINDOW_ROUND_COUNT
 from padsum.scheduling.intervals import IntervalGrid
 from padsum.scheduling.network import Mask
@@ -90,8 +91,8 @@ class ReadinessPolicy:
         self._table = table
         self.settings = settings
         self._opened_at = -math.inf
-        # The last opening that followed a whole grace period.
-        self._timed_out_at = -math.inf
+        # The hospitals that have missed a whole grace period, and that no saved round has listed since.
+        self._timed_out_ids: set[int] = set()
         # Since when the next round, and the last one, could have opened with `min_participants`.
         self._possible_since = self._last_possible_since = math.inf
 
@@ -116,7 +117,7 @@ class ReadinessPolicy:
     def record_open(self, min_cycle_s: float, now: float) -> None:
         """`min_cycle_s` is what the key and a round's own duration allow."""
         if now >= self.get_deadline(requires_full_participation=False):
-            self._timed_out_at = now
+            self._timed_out_ids.update(get_ids(self._table.rows["state"] <= HospitalState.BUSY))
         if math.isfinite(self._opened_at):
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
@@ -138,9 +139,10 @@ class ReadinessPolicy:
         """The round that replaces a lost one keeps its deadline."""
         self._possible_since = min(self._possible_since, self._last_possible_since)
 
-    def record_list(self, participant_count: int) -> None:
+    def record_list(self, participant_ids: Collection[int]) -> None:
+        self._timed_out_ids.difference_update(participant_ids)
         states = self._table.rows["state"]
-        shortfall = LISTED_FRACTION - participant_count / max(_count_roster(states), 1)
+        shortfall = LISTED_FRACTION - len(participant_ids) / max(_count_roster(states), 1)
         min_fraction = LISTED_FRACTION - (UP_FRACTION - LISTED_FRACTION)
         self.ready_fraction = min(max(self.ready_fraction + shortfall / SAMPLE_COUNT, min_fraction), UP_FRACTION)
 
@@ -182,7 +184,7 @@ class ReadinessPolicy:
         delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
         # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
         # Nor is it worth a second futile wait for the same hospital.
-        is_abandoned = is_awaited & (missing_since < self._timed_out_at)
+        is_abandoned = is_awaited & np.isin(np.arange(len(rows)), list(self._timed_out_ids))
         min_count = min(safe_count, ready_count + int(np.count_nonzero(is_awaited & ~is_abandoned))) * (now < deadline)
         expected_count = ready_count + int(np.count_nonzero(is_awaited))
         self.required_count = expected_count
