@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.evaluation_coverage import run_job
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
+from padsum.datasets.label_alignment import align_labels
 from padsum.datasets.policy import Selection, UnlistedSources
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning import encoding
@@ -269,3 +270,36 @@ def test_larger_epsilon_gets_a_warning():
 def test_bad_setting_is_named(settings, message):
     with pytest.raises(ConfigError, match=message):
         create_count(**settings)
+
+
+def build_site_with_findings(label_map):
+    selection = Selection(label_map, unlisted_sources=UnlistedSources(others="labels"))
+    return dataclasses.replace(build_site([[0], [1], [1]]), label_names=("covid19",), selection=selection)
+
+
+def test_finding_is_counted_and_trained_under_each_spelling_that_an_import_accepts():
+    model, dataset = create_count(labels=["COVID-19"], privacy=OFF), build_site_with_findings({})
+    values = build_contributor(dataset=dataset, privacy=model.job.privacy).compute(model).values
+    assert values.tolist() == choose_count_encoding(model.progress).build_values(np.array([3.0, 2, 1])).tolist()
+    assert [split.labels.tolist() for split in align_labels(dataset, ["covid_19"]).splits.values()] == [
+        [[0]],
+        [[1]],
+        [[1]],
+    ]
+
+
+@pytest.mark.parametrize("is_count", [True, False])
+@pytest.mark.parametrize(
+    ("label", "label_map"), [("hernia", {"hernia": ()}), ("sars_2", {"sars2": ("covid19",)}), ("normal", {})]
+)
+def test_site_refuses_a_label_that_its_import_has_dropped(label, label_map, is_count):
+    job = build_job(backbone="other", feature_count=1, labels=(label,))
+    model = create_model(build_count_job(job, {}) if is_count else job)
+    with pytest.raises(JobRefusedError, match=f"job.labels has '{label}'") as error:
+        build_contributor(dataset=build_site_with_findings(label_map)).check_job(model)
+    assert "covid" not in str(error.value)
+
+
+def test_site_counts_a_label_that_its_map_keeps():
+    dataset = build_site_with_findings({"covid19": ("covid19",)})
+    assert build_contributor(dataset=dataset).compute(create_count(labels=["COVID-19"])).values.any()

@@ -14,6 +14,7 @@ from padsum.datasets.earlier_imports import (
     has_unconfirmed_negatives,
     has_unreported_negatives,
 )
+from padsum.datasets.label_alignment import describe_dropped_label
 from padsum.datasets.policy import (
     describe_policy_difference,
     describe_relabeled_source,
@@ -210,6 +211,10 @@ def check_compatibility(
         raise JobRefusedError(difference)
     if conflict := describe_selection_conflict(dataset.selection, job.selection, job.labels):
         raise JobRefusedError(conflict)
+    # Any other data set has been refused unless it has each label.
+    accepts_absent_labels = may_name_records if job.kind == "count" else has_labels_from_records
+    if accepts_absent_labels(dataset.selection) and (problem := describe_dropped_label(dataset, job.labels)):
+        raise JobRefusedError(problem)
     # A later import has an attribute if any one image has a value, which must decide no refusal.
     if dataset.importer_version in _RELEASES_WITHOUT_ATTRIBUTES and list_absent_attributes(job, dataset):
         raise JobRefusedError(

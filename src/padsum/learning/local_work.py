@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, UNKNOWN_ATTRIBUTE, Dataset
-from padsum.datasets.label_alignment import compute_absent_label
+from padsum.datasets.label_alignment import compute_absent_label, find_label_indices
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
@@ -97,8 +97,7 @@ def compute_result(
     try:
         if model.progress.kind == "count" and dataset is not None:
             splits = [_add_absent_label(examples, dataset) for examples in _select_read_splits(model, dataset)]
-            names = dataset.label_names
-            totals = count_patients(splits, [names.index(name) if name in names else -1 for name in model.job.labels])
+            totals = count_patients(splits, find_label_indices(dataset, model.job.labels))
             return LocalResult(choose_count_encoding(model.progress).build_values(totals))
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
