@@ -151,6 +151,9 @@ async def test_refusal_or_removal_of_its_trainer_ends_a_jobs_plugin(config, jobs
         permit_trainer(config, IMPORT_PATH, is_permitted=False)
     jobs.reload_settings()
     assert not plugins.is_open(plugin)
+    assert model.job_id in plugins._memories
+    jobs.remove_job(model.job_id)
+    assert not plugins._memories
 
 
 def test_doctor_checks_each_named_data_set(config):

@@ -225,7 +225,7 @@ class HospitalJobs:
         permitted_ids = self._active_ids
         if self._site is not None:
             permitted_ids &= {request.job_id for request in self._learning.budget.requests}
-        self._learning.plugins.retain_jobs(permitted_ids)
+        self._learning.plugins.retain_jobs(permitted_ids, self._active_ids - permitted_ids)
         for job_id, runner in self._runners.items():
             if job_id not in permitted_ids:
                 runner.release_worker()

@@ -1,13 +1,19 @@
 """Each call of a Flower `client_fn` has a process of its own."""
 
+import random
 import tempfile
 from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
 
+from padsum.learning.job import JobSpec
+from padsum.learning.plugins.hosting import PluginHost
 from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.progress import JobProgress
+from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import Examples, TrainerContext, TrainerError
+from tests.support.learning import NO_PRIVACY
 
 pytest.importorskip("flwr")
 
@@ -39,14 +45,29 @@ class Client(NumPyClient):
             os.kill(os.getpid(), 9)
         return [np.array([self.step, self.state["calls"]["count"], config["server_round"], np.random.rand()])], 1, {{}}
 """
+SEEDED_CLIENT_STATEMENT = """
+import random
+random.seed(42)
+
+class SeededClient(NumPyClient):
+    def __init__(self, context):
+        self.split_value = random.random()
+
+    def get_parameters(self, config):
+        return [np.zeros(4)]
+
+    def fit(self, arrays, config):
+        return [np.array([self.split_value, random.random(), 0, 0])], 1, {}
+"""
 EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 
 
 @pytest.fixture
 def open_trainer(tmp_path):
-    def open_trainer(statement=""):
+    def open_trainer(statement="", name="Client"):
         (path := tmp_path / "client.py").write_text(CLIENT_SOURCE.format(statement=statement))
-        return stack.enter_context(closing(IsolatedTrainer(f"flower:{path}:Client", TrainerContext(0, ()), 60)))
+        context = TrainerContext(0, (), hospital_id=0, parameter_count=4)
+        return stack.enter_context(closing(IsolatedTrainer(f"flower:{path}:{name}", context, 60)))
 
     with ExitStack() as stack:
         yield open_trainer
@@ -78,3 +99,28 @@ def test_temporary_directories_end_with_their_client_or_process(open_trainer, tm
     assert [path.name.split("-")[0] for path in tmp_path.rglob("*-cache-*")] == ["module"]
     trainer.close()
     assert not list(tmp_path.rglob("*-cache-*"))
+
+
+def test_python_generator_keeps_its_seed_until_fit(open_trainer):
+    trainer = open_trainer(SEEDED_CLIENT_STATEMENT, "SeededClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    assert first[0] == second[0] == np.float32(random.Random(42).random()) and first[1] != second[1]
+
+
+@pytest.mark.parametrize("is_suspended", [False, True], ids=["import", "awaited approval"])
+def test_state_and_source_last_until_the_job_ends(tmp_path, is_suspended):
+    (path := tmp_path / "client.py").write_text(source := CLIENT_SOURCE.format(statement=""))
+    job = JobSpec(backbone="none", trainer=f"flower:{path}:Client", privacy=NO_PRIVACY, parameter_count=4)
+    progress = JobProgress(job, "ab", 0)
+    with closing(PluginHost(LearningSettings(), 0)) as host:
+        assert train_round(host.open_plugin(progress), 1)[:2] == [0.5, 1]
+        path.write_text(source.replace("int, 2", "int, 4"))
+        if is_suspended:
+            host.retain_jobs((), {"ab"})
+            host.retain_jobs({"ab"})
+        else:
+            host.restart_plugin("ab")
+        assert train_round(host.open_plugin(progress), 2)[:2] == [0.5, 2]
+        for job_ids in ((), {"ab"}):
+            host.retain_jobs(job_ids)
+        assert train_round(host.open_plugin(progress), 3)[:2] == [0.25, 1]

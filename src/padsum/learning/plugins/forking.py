@@ -3,6 +3,7 @@
 import gc
 import importlib
 import os
+import random
 import sys
 from collections.abc import Callable
 from contextlib import suppress
@@ -28,10 +29,12 @@ def is_fork_safe() -> bool:
 
 def run_forked(compute: Callable[[], bytes]) -> bytes:
     """Return the result of `compute` in a child process. Raise TrainerError if that ends without one."""
+    random_state = random.getstate()
     # Unlike a pipe, a file needs no end-of-file, which the descendants of a crashed child would withhold.
     with open(os.memfd_create("result"), "w+b") as file:
 
         def write_result() -> None:
+            random.setstate(random_state)  # Python reseeds a fork, which would undo the plug-in's own seed.
             file.write(compute())
             file.flush()
             gc.collect()  # Finalizers flush the client's files and delete its temporary ones.
@@ -48,6 +51,7 @@ def run_forked(compute: Callable[[], bytes]) -> bytes:
 
 def seed_global_generators(seed: int) -> None:
     """Every fork inherits the same generator states, and would repeat one order of batches and one dropout mask."""
+    random.seed(seed)
     np.random.seed(seed)
     if torch := sys.modules.get("torch"):
         torch.manual_seed(seed)

@@ -13,7 +13,7 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.deadline import DeadlineTrainer
 from padsum.learning.plugins.installation import check_installation
-from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.plugins.isolation import IsolatedTrainer, PluginMemory
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import TrainerError, create_context, describe_plugin
@@ -48,6 +48,7 @@ class PluginHost:
         self._settings = settings
         self._hospital_id = hospital_id
         self._plugins: dict[str, HostedPlugin] = {}
+        self._memories: dict[str, PluginMemory] = {}
         self._retained_ids: Collection[str] | None = None
         self._closing_threads: list[threading.Thread] = []
         self._lock = threading.Lock()
@@ -71,23 +72,34 @@ class PluginHost:
         with self._lock:
             if self._retained_ids is not None and progress.job_id not in self._retained_ids:
                 raise TrainerError(f"job_id={progress.job_id} has ended")
+            memory = self._memories.get(progress.job_id) or PluginMemory()
             if is_new := progress.job_id not in self._plugins:
-                self._plugins[progress.job_id] = self._create_plugin(job)
+                self._plugins[progress.job_id] = self._create_plugin(job, memory)
             plugin = self._plugins[progress.job_id]
         if isinstance(plugin, DeadlineTrainer):
             plugin.duration_s = self.get_fixed_duration(job) or plugin.duration_s
         elif is_new and job.has_module:
             self._check_module(progress, plugin)
+        with self._lock:
+            # Only now, so that a module that the check has refused can be replaced.
+            if is_new and self._plugins.get(progress.job_id) is plugin:
+                self._memories[progress.job_id] = memory
         return plugin
 
     def is_open(self, plugin: HostedPlugin) -> bool:
         with self._lock:
             return plugin in self._plugins.values()
 
-    def retain_jobs(self, job_ids: Collection[str]) -> None:
-        """End the processes and running calls of all other jobs, and start none for them. This does not block."""
+    def retain_jobs(self, job_ids: Collection[str], suspended_ids: Collection[str] = ()) -> None:
+        """End the processes and running calls of all other jobs, and start none for them. This does not block.
+
+        A job among `suspended_ids` may go on, as after an approval, and so keeps its PluginMemory.
+        """
         with self._lock:
             self._retained_ids = job_ids
+            self._memories = {
+                key: item for key, item in self._memories.items() if key in job_ids or key in suspended_ids
+            }
             self._close_plugins(self._plugins.keys() - job_ids)
 
     def restart_plugin(self, job_id: str) -> None:
@@ -106,13 +118,15 @@ class PluginHost:
             self._closing_threads.append(threading.Thread(target=self._plugins.pop(job_id).close))
             self._closing_threads[-1].start()
 
-    def _create_plugin(self, job: JobSpec) -> HostedPlugin:
+    def _create_plugin(self, job: JobSpec, memory: PluginMemory) -> HostedPlugin:
         if job.has_opaque_plugin:
             check_installation(job.trainer)
         settings = self._settings
         context = dataclasses.replace(create_context(job, self._hospital_id), device=settings.device)
         process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer
-        process = process_type(job.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled)
+        process = process_type(
+            job.trainer, context, settings.trainer_timeout_s, checks_scores=not job.privacy.enabled, memory=memory
+        )
         duration_s = self.get_fixed_duration(job)
         return process if duration_s is None else DeadlineTrainer(process, duration_s)
 

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+from dataclasses import dataclass, field
 from typing import Any, Final
 
 import msgspec
@@ -126,12 +127,20 @@ class InvalidValuesError(TrainerError):
         super().__init__(message, summary=message)
 
 
+@dataclass
+class PluginMemory:
+    """What a plug-in's processes pass on: the source files that they have imported, and the last PluginState."""
+
+    sources: dict[bytes, bytes] = field(default_factory=dict, repr=False)
+    state: bytes = field(default=b"", repr=False)
+
+
 class IsolatedTrainer:
     """A Trainer whose calls return a finite array of the right shape within `timeout_s`, or raise TrainerError.
 
     A module has `timeout_s` for each batch. The process starts at the first call. Any failure ends it, because its
     state (optimizer moments, for example) may be corrupt; the next call starts a new one. `close` may be called from
-    another thread to interrupt a call. Later processes get the imported source files and the last PluginState.
+    another thread to interrupt a call. Later processes get `memory`, which may outlive this object.
     Without `checks_scores`, a score may be any value. `reveals_errors` adds an exception's text, which may quote
     records, to the TrainerError.
     """
@@ -145,10 +154,12 @@ class IsolatedTrainer:
         *,
         checks_scores: bool = True,
         reveals_errors: bool = False,
+        memory: PluginMemory | None = None,
     ) -> None:
         if getattr(getattr(sys.modules["__main__"], "__spec__", None), "name", "") == _WORKER_MODULE:
             raise TrainerError('its import starts a plug-in; put that call under `if __name__ == "__main__":`')
         self._load_request = LoadRequest(import_path, context, search_paths, reveals_errors=reveals_errors)
+        self._memory = memory or PluginMemory()
         self._checks_scores = checks_scores
         self._round_number = 1
         self._timeout_s = timeout_s
@@ -256,7 +267,8 @@ class IsolatedTrainer:
             if self._is_closed:
                 raise TrainerError("the trainer is closed")
             self._process = process = _TrainerProcess()
-        self._exchange_messages(process, self._load_request, timeout_s)
+        request = replace(self._load_request, sources=self._memory.sources, state=self._memory.state)
+        self._exchange_messages(process, request, timeout_s)
         return process
 
     def _exchange_messages(self, process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
@@ -267,9 +279,9 @@ class IsolatedTrainer:
                 case Progress():
                     deadline = get_monotonic_time() + timeout_s
                 case ImportedSources(sources):
-                    self._load_request.sources.update(sources | self._load_request.sources)
+                    self._memory.sources = sources | self._memory.sources
                 case PluginState(state, needs_new_process):
-                    self._load_request = replace(self._load_request, state=state)
+                    self._memory.state = state
                     process.needs_replacement = needs_new_process
                 case Failure(message, cause, error_name):
                     raise _ERROR_TYPES[cause](message, summary=error_name)

@@ -22,7 +22,9 @@ def load_trainer(import_path: str, context: TrainerContext) -> Plugin:
     This runs arbitrary code. `import_path` must come from the local configuration, never from a job or a model file.
     """
     trainer = _create_trainer(import_path, context)
-    if context.parameter_count is not None and isinstance(trainer, Trainer):
+    # The check would create a client in the process that each call forks. Such a trainer checks its arrays in the call.
+    needs_process_per_call = getattr(trainer, "needs_process_per_call", False)
+    if context.parameter_count is not None and isinstance(trainer, Trainer) and not needs_process_per_call:
         # A hospital needs no initial parameters, and may lack the file that they come from.
         count = context.parameter_count
         with contextlib.suppress(Exception):
