@@ -1,5 +1,8 @@
 """Values that researchers pass as job keys and options."""
 
+import os
+import resource
+import sys
 from typing import get_args
 
 import numpy as np
@@ -74,3 +77,36 @@ def test_report_describes_every_status(status):
     times = {"start_wall_time": 0.0, "last_round_wall_time": None}
     origin = JobOrigin(federation_name=None, job_number=1, job_id="a", status=status, **times)
     assert status in origin.describe_status(0, 5)
+
+
+@pytest.mark.parametrize(("hospital_count", "partition_count"), [(None, 22), (30, 30)])
+def test_simulated_flower_clients_have_the_ids_of_the_cohort(tmp_path, monkeypatch, hospital_count, partition_count):
+    flower = pytest.importorskip("flwr.client")
+    partitions = set()
+
+    class Client(flower.NumPyClient):
+        def __init__(self, context):
+            self.partition = context.node_config["partition-id"], context.node_config["num-partitions"]
+
+        def get_parameters(self, config):
+            return [np.zeros((2, 2))]
+
+        def fit(self, arrays, config):
+            partitions.add(self.partition)
+            return arrays, 1, {}
+
+    monkeypatch.setattr(sys.modules["__main__"], "Client", Client, raising=False)
+    save_dataset(tmp_path, build_dataset(1200))
+    job = api.build_job(backbone="none", trainer="flower:__main__:Client", rounds=1, hospital_ids=range(10, 22))
+    api.simulate_job(job, tmp_path, hospital_count=hospital_count)
+    assert partitions == {(hospital_id, partition_count) for hospital_id in range(10, 22)}
+
+
+def test_simulation_maps_more_arrays_than_the_soft_limit_of_open_files(tmp_path):
+    save_dataset(tmp_path, build_dataset(20))
+    job, limits = api.build_job(tmp_path, rounds=1, parameter_count=100), resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(map(int, os.listdir("/proc/self/fd"))) + 32, limits[1]))
+    try:
+        assert api.simulate_job(job, [tmp_path] * 40).history.is_finished
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)

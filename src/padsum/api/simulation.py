@@ -83,12 +83,16 @@ def simulate_job(
     `seed` decides the parts and the dropouts, never the noise. Raise TrainerError if the plug-in fails at most
     hospitals in one round, even with privacy. `job.training_s` does not apply.
     """
+    from padsum.launcher.daemon import raise_open_file_limit
     from padsum.learning.report.page import compute_subgroup_results, compute_test_metrics
 
     if job.kind != "training":
         raise ConfigError(f"only a training job can be simulated, not job.kind={job.kind!r}")
+    raise_open_file_limit()  # Each array of each data set, and each plug-in's process, holds descriptors.
     default_count = len(job.hospital_ids or ()) or DEFAULT_HOSPITAL_COUNT
     dataset, sites = _load_sites(data, hospital_count, site_sizes, default_count, seed)
+    hospital_ids = job.hospital_ids or range(len(sites))
+    roster_size = max(len(sites), max(hospital_ids) + 1)
     sites = _select_cohort(sites, job.hospital_ids)
     hospital_count = len(sites)
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):
@@ -101,11 +105,11 @@ def simulate_job(
         if job.has_plugin:
             directory = stack.enter_context(TemporaryDirectory(prefix="padsum-simulation-"))
             dataset, *sites = (_map_large_arrays(item, directory) for item in (dataset, *sites))
-            job = set_partition_count(job, hospital_count)
+            job = set_partition_count(job, roster_size)
             if job.has_flower_client:  # Its hospitals need `job.tensors`.
                 with ExitStack() as first_stack:
-                    job, _ = prepare_job(job, _open_plugins(job, 1, first_stack)[0])
-            plugins = _open_plugins(job, hospital_count, stack)
+                    job, _ = prepare_job(job, _open_plugins(job, hospital_ids[:1], first_stack)[0])
+            plugins = _open_plugins(job, hospital_ids, stack)
             job, parameters = prepare_job(job, plugins[0])
         model = create_model(job, parameters)
         contributors = create_contributors(job, sites, plugins)
@@ -162,9 +166,9 @@ class _CopyingTrainer:
         return self.trainer.predict(parameters.copy(), np.array(features))
 
 
-def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[Plugin]:
+def _open_plugins(job: JobSpec, hospital_ids: Sequence[int], stack: ExitStack) -> list[Plugin]:
     """Load the plug-in in a process per hospital. A module has no state of its own hospital, so all share one."""
-    hospital_ids = range(1 if job.has_module else hospital_count)
+    hospital_ids = hospital_ids[:1] if job.has_module else hospital_ids
     contexts = [replace(create_context(job), hospital_id=hospital_id) for hospital_id in hospital_ids]
     if get_module_name(job.trainer) == "__main__":  # No other process can import a notebook's definitions.
         plugins = [load_trainer(job.trainer, context) for context in contexts]
