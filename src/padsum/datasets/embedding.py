@@ -15,7 +15,7 @@ import psutil
 from numpy.typing import NDArray
 
 from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
-from padsum.datasets.backbones.loading import load_backbone
+from padsum.datasets.backbones.loading import load_matching_backbone
 from padsum.datasets.cache import EmbeddingCache
 from padsum.datasets.devices import CPU
 from padsum.datasets.images import DecodedImage, decode_image, read_image_file, read_patient_id
@@ -113,8 +113,9 @@ class _BatchReader:
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""
         if self._backbone is None and self._target and self._target.backbone_name:
-            self._backbone = load_backbone(self._target.backbone_name, self._target.device)
-            if self._backbone.identity != self._target.backbone_identity:
+            identity = self._target.backbone_identity
+            self._backbone = load_matching_backbone(self._target.backbone_name, identity, self._target.device)
+            if self._backbone.identity != identity:
                 raise BackboneError(f"backbone={self._target.backbone_name!r} changed during the import")
         return self._backbone
 

@@ -11,6 +11,7 @@ from PIL import Image
 
 from padsum.datasets.backbones.backbone import BackboneError
 from padsum.datasets.backbones.loading import load_backbone, load_model_backbone
+from padsum.datasets.embedding import EmbeddingTarget, read_items
 from padsum.datasets.importer import import_dataset
 from padsum.datasets.pixels import prepare_pixels
 from padsum.datasets.synthetic import write_synthetic_archive
@@ -226,3 +227,12 @@ def test_attention_with_a_position_bias_converts_to_onnx(tmp_path):
         session.run(None, {session.get_inputs()[0].name: IMAGES[:, None]})[0], expected, atol=1e-5
     )
     np.testing.assert_array_equal(backbone.compute_features(IMAGES), expected)
+
+
+def test_worker_loads_the_backbone_of_a_model_of_0_5_0(tmp_path):
+    save_model(tmp_path)
+    load_processor(tmp_path, image_processor_type="EfficientNetImageProcessor", **PREPROCESSOR)
+    backbone = load_backbone(f"hf:{tmp_path}+mean-std")
+    target = EmbeddingTarget(f"hf:{tmp_path}", backbone.identity)
+    # A worker gets only the target.
+    assert list(read_items(IMAGES, target, None, 1)) == list(read_items(IMAGES, target, backbone, 1))

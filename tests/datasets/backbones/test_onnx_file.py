@@ -55,3 +55,13 @@ def test_features_depend_on_no_other_image_although_the_graph_mixes_its_batch(tm
     backbone, image = load_backbone(f"onnx:{path}"), np.random.default_rng(0).random((48, 48), np.float32) / 2
     first, second = (backbone.compute_features(np.stack([image, image * factor]))[0] for factor in (1, 2))
     np.testing.assert_array_equal(first, second)
+
+
+def test_pooled_output_with_channels_last_is_refused(tmp_path):
+    onnx = pytest.importorskip("onnx")
+    write_onnx_backbone(path := tmp_path / "model.onnx", ("batch", 1, 8, 8))
+    model = onnx.load(path)
+    model.graph.node[-1].CopyFrom(onnx.helper.make_node("Transpose", ["cells"], ["features"], perm=[0, 2, 3, 1]))
+    onnx.save(model, path)
+    with pytest.raises(BackboneError, match=r"shape \(1, 1, 1, 4\)"):
+        load_backbone(f"onnx:{path}")

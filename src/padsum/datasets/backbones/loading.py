@@ -25,14 +25,19 @@ def load_model_backbone(identity: str, feature_count: int, name: str | None) -> 
         raise ConfigError(f"the model needs the backbone {identity!r}; name its file with --backbone onnx:FILE")
     if name is None and identity.startswith("hf:#"):
         raise ConfigError(f"the model needs the backbone {identity!r}; name its directory with --backbone hf:DIRECTORY")
-    name = name or identity
-    backbone = load_backbone(name)
-    if backbone.identity == identity + PROCESSOR_SUFFIX:
-        backbone = load_backbone(name.removesuffix(PROCESSOR_SUFFIX) + MEAN_STD_SUFFIX)
+    backbone = load_matching_backbone(name or identity, identity)
     if backbone.identity != identity:
         raise BackboneError(f"backbone={backbone.identity!r} differs from the model's {identity!r}")
     if backbone.feature_count != feature_count:
         raise BackboneError(f"feature_count={backbone.feature_count} differs from the model's {feature_count}")
+    return backbone
+
+
+def load_matching_backbone(name: str, identity: str, device: str = CPU) -> Backbone:
+    """Load `name` with the pixel values that `identity` states. The caller compares the rest of the identity."""
+    backbone = load_backbone(name, device)
+    if backbone.identity == identity + PROCESSOR_SUFFIX:
+        return load_backbone(name.removesuffix(PROCESSOR_SUFFIX) + MEAN_STD_SUFFIX, device)
     return backbone
 
 

@@ -51,9 +51,10 @@ class OnnxBackbone:
     def _run_batch(self, batch: NDArray[np.float32]) -> NDArray[np.float32]:
         (output,) = self._session.run([self._output_name], {self._input_name: batch.repeat(self.channel_count, 1)})
         has_channels_last = output.ndim == 4 and 1 < output.shape[1] == output.shape[2] != output.shape[3]
-        if output.ndim not in (2, 4) or len(output) != len(batch) or has_channels_last:
+        # A single feature is always 0 after its standardization. Pooled channels that come last would give one.
+        if output.ndim not in (2, 4) or len(output) != len(batch) or has_channels_last or output.shape[1] < 2:
             raise BackboneError(
                 f"the first ONNX output has shape {output.shape}; "
-                "expected (batch, features) or (batch, channels, height, width)"
+                "expected (batch, features) or (batch, channels, height, width), with several features or channels"
             )
         return np.asarray(output.mean(axis=(2, 3)) if output.ndim == 4 else output, np.float32)
