@@ -10,6 +10,7 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.learning.evaluation import Evaluation, LabelResult
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import JobProgress
+from padsum.operations.tracking.runs import build_run
 from tests.released.recording import FOURTH_COMMIT, extract_archive, get_archive_path
 from tests.support.cluster import run_padsum
 
@@ -146,3 +147,10 @@ def test_tensorboard_run_has_its_settings_and_fixes_no_columns_for_other_runs(tm
     content = b"".join(path.read_bytes() for path in tmp_path.glob("*/events*"))
     assert b"_hparams_/session_start_info" in content and b"learning_rate" in content
     assert b"_hparams_/experiment" not in content
+
+
+def test_auc_that_the_history_shows_as_unavailable_is_absent():
+    results = LabelResult(0.8, 0.01, 9, 9), LabelResult(0.7, 0.1, 9, 9), LabelResult(1.0, 0.15, 9, 9)
+    history = replace(create_history(), evaluations=(Evaluation(10, 10, 12, None, results),))
+    names = {item.name for item in build_run(history).scalars if "/auc/" in item.name}
+    assert len(names) == 4 and not any("hernia" in name for name in names)

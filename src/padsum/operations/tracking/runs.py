@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 
 from padsum.config.toml import build_table, flatten_table
 from padsum.errors import ConfigError
+from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.progress import JobProgress
 from padsum.learning.report.page import compute_test_metrics
 
@@ -57,7 +58,7 @@ def _iterate_values(progress: JobProgress) -> Iterator[tuple[str, int, float | N
             results = {f"auc/{label}": result for label, result in zip(labels, item.labels, strict=True)}
             aucs = {name: (result.auc, result.standard_error) for name, result in results.items()}
             for name, (auc, error) in {"mean_auc": (item.mean_auc, item.standard_error), **aucs}.items():
-                if auc is not None:
+                if auc is not None and error <= MAX_STANDARD_ERROR:
                     values |= {f"validation/{name}": auc, f"validation_error/{name}": error}
         yield from ((name, item.round_count, value) for name, value in values.items())
     if best := progress.best_evaluation:
