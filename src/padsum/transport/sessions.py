@@ -5,6 +5,7 @@ The state is per process, as a node is, so that no connection of any library can
 
 import contextlib
 import ssl
+import threading
 from datetime import datetime
 from weakref import WeakSet
 
@@ -20,6 +21,7 @@ _authority_keys: list[bytes] = []
 _revoked_keys: set[bytes] = set()
 _revoked_etcd_serials: set[str] = set()
 _open_sessions: WeakSet["Session"] = WeakSet()
+_sessions_lock = threading.Lock()  # Each thread that calls the API has an event loop of its own.
 _expiry_times: dict[str, datetime] = {}
 _protocol_versions: dict[str, int] = {}
 _cluster_versions: dict[str, int] = {}
@@ -52,7 +54,7 @@ class Session(ssl.SSLObject):
             return
         if refusal := self.find_refusal():
             raise ssl.SSLError(ssl.SSL_ERROR_SSL, refusal)
-        _open_sessions.add(self)
+        _add_session(self)
         if self.records_expiry:
             _expiry_times[self.peer_key.name] = certificate.not_valid_after_utc
 
@@ -79,6 +81,11 @@ class Session(ssl.SSLObject):
         return _authority_keys[-1] not in issuer_keys and not issuer_keys.isdisjoint(_authority_keys)
 
 
+def _add_session(session: Session) -> None:
+    with _sessions_lock:
+        _open_sessions.add(session)
+
+
 def apply_roster(signed_roster: SignedRoster) -> None:
     """Refuse what it revokes, whether or not it is stored. An open session fails when its next byte arrives."""
     global _applied_roster
@@ -87,7 +94,9 @@ def apply_roster(signed_roster: SignedRoster) -> None:
     _authority_keys[:] = map(compute_key_digest, issuers)
     _revoked_keys.update(roster.revoked_keys)
     _revoked_etcd_serials.update(roster.revoked_etcd_serials)
-    for session in list(_open_sessions):
+    with _sessions_lock:
+        open_sessions = list(_open_sessions)
+    for session in open_sessions:
         if session.find_refusal():
             session.incoming.write_eof()
 
