@@ -1,6 +1,7 @@
 """Findings that are no label: at the import, between sites, and in data sets of earlier releases."""
 
 import json
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -184,3 +185,15 @@ def test_site_refuses_a_job_in_which_one_of_its_positive_sources_is_a_separate_l
     assert "separate label in the job" in (find_refusal(dataset, {}) or "")
     assert find_refusal(dataset, {}, cluster_version=1) is None
     assert find_refusal(dataset, get_job_fields(dataset)["label_map"]) is None
+
+
+@pytest.mark.parametrize("cluster_version", [1, 2])
+def test_job_of_an_earlier_release_goes_on_after_the_import_of_the_upgrade(tmp_path, cluster_version):
+    dataset = import_site(tmp_path, ["pneumonia", "normal"], "consolidation,pneumonia")
+    model = create_model(api.build_job(**get_job_fields(dataset)), cluster_version=cluster_version)
+    (contributor := build_contributor(dataset=dataset)).compute(model)
+    dataset = import_site(tmp_path, ["pneumonia", "normal"], other_findings="negative")
+    assert "may count as negative" in find_refusal(dataset, SUBTYPE_MAP, cluster_version=cluster_version)
+    contributor.site.datasets = {"default": dataset}
+    with pytest.raises(JobRefusedError, match="may count as negative") if cluster_version == 2 else nullcontext():
+        contributor.check_job(model)

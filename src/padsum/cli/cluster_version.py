@@ -19,6 +19,7 @@ def show_cluster_version(
     """Show how far an upgrade has come, and complete it."""
     import asyncio
 
+    from padsum.api.calls import call_coordinators
     from padsum.compatibility import CLUSTER_VERSION
     from padsum.config.nodes import load_operator_config
     from padsum.formatting import format_names
@@ -36,9 +37,12 @@ def show_cluster_version(
     if not commit:
         return
     authority = open_authority(directory, is_offline=False)
-    if authority.read_roster().roster.cluster_version < CLUSTER_VERSION:
+    if (roster := authority.read_roster().roster).cluster_version < CLUSTER_VERSION:
         min_participants = authority.federation.get_policy().min_participants
         cluster_version.check_readiness(versions, min_participants, leaves_hospitals=leaves_hospitals)
+        if leaves_hospitals:
+            jobs = call_coordinators(directory, lambda client: client.list_jobs())
+            cluster_version.check_remaining_hospitals(versions, roster, authority.federation, jobs)
         cluster_version.raise_version(authority)
     publish_roster(directory, print)
     print(f"The cluster has version {CLUSTER_VERSION}.")

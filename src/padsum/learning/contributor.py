@@ -313,7 +313,9 @@ class Contributor:
         check_model_format(progress)
         dataset = self.site.check_settings(progress.job)
         if not progress.is_finished:
-            check_negatives(progress, dataset)
+            # The upgrade to cluster version 2 asks for a new import, which must not end a job that runs across it.
+            if progress.format_version >= 7 or self._budget.ledger.get_account(progress.job_id).state != "open":
+                check_negatives(progress, dataset)
             self._budget.check_admission(progress, get_job_scope(progress.job, dataset))
         return dataset
 
