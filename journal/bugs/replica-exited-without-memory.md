@@ -6,7 +6,7 @@
 
 **Cause.** The store treated only an OSError as a failed read or write, and RPC only a malformed message as a failed call. After a failed staging, the leader proposed the entry anyway, and all later ones waited behind it.
 
-**Fix.** A lack of memory or of a thread fails that read, write or call. A blob that no majority has staged is refused before its entry is proposed, as with full disks.
+**Fix.** A lack of memory or of a thread fails that read, write or call. A blob that no majority has staged in four attempts is refused before its entry is proposed, as with full disks.
 Python's thread pool queues a call before it starts the thread, so a failed write could have run later, over a newer one; it is now withdrawn.
 
 With both followers limited to 30 MB more than they used, a start of 40 MB was refused, and a small job saved a round in each of its intervals (one run).

@@ -70,10 +70,29 @@ async def test_term_survives_a_large_blob_that_no_follower_can_take(cluster, mon
     await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
     monkeypatch.setattr(ReplicaStore, "stage_blobs", stage_at_leader)
+    monkeypatch.setattr("padsum.replication.leadership.STAGING_RETRY_DELAYS_S", (0.0, 0.0))
     with pytest.raises(StorageUnavailableError, match="nothing was committed"):
         await leadership.commit(LARGE_START, [LARGE_BLOB])
     await leadership.commit(JobChanged("running", compute_digest(b"a"), True, "a"), [b"a"])
     assert "large" not in cluster.replicas[leader_id].state.jobs
+
+
+async def test_large_blob_is_committed_after_a_reset_of_the_connections_that_stage_it(cluster, monkeypatch):
+    async def reset_first_transfer(store, *arguments, stage_blobs=ReplicaStore.stage_blobs):
+        stores.append(store)
+        if (peer := peers.pop(store, None)) is not None:
+            peer.staging.close()
+            return
+        await stage_blobs(store, *arguments)
+
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    leader, stores = cluster.replicas[leader_id], []
+    peers = {cluster.replicas[key]._store: peer for key, peer in leader._peers.by_id.items()}
+    monkeypatch.setattr(ReplicaStore, "stage_blobs", reset_first_transfer)
+    await leadership.commit(LARGE_START, [LARGE_BLOB])
+    await wait_for_copies(cluster)
+    assert not peers and stores.count(leader._store) == 1
 
 
 async def test_start_that_would_leave_the_disks_full_is_refused(cluster, monkeypatch):

@@ -21,6 +21,9 @@ from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager
 from padsum.replication.store import ReplicaStore, get_reserved_bytes
 from padsum.tasks import ConditionNotifier
 
+# A replica that lacks the memory for a transfer may close the connection, which looks like a single reset.
+STAGING_RETRY_DELAYS_S = (0.25, 1.0, 3.0)
+
 Result = TypeVar("Result")
 
 
@@ -107,7 +110,7 @@ class Leadership(Generic[EntryT, StateT]):
     async def stage_blobs(self, create_entry: Callable[[StateT], EntryT], blobs: tuple[bytes, ...]) -> None:
         """If `blobs` are large, store them at a majority ahead of `propose_entry`, which reports other failures.
 
-        Raise StorageUnavailableError if no majority has taken them. Their entry would block all later ones.
+        Raise StorageUnavailableError if no majority takes them in several attempts. Their entry would block all others.
         """
         if sum(map(len, blobs)) < MIN_STAGED_BYTES or self.is_lost or self.find_storage_problem(has_blobs=True):
             return
@@ -115,19 +118,26 @@ class Leadership(Generic[EntryT, StateT]):
         members = [item for item in view.reports if item.generation == view.own.generation and item.local.has_space]
         draft = create_entry(self._store.head_state)
         staging = self._stager.start_staging(draft, blobs, [item.replica_id for item in members])
+
+        def is_interrupted() -> bool:
+            return self.is_lost or bool(self.find_storage_problem(has_blobs=True))
+
         try:
-            await self._staging_changed.wait_until(
-                lambda: staging.has_ended(view.majority) or self.is_lost or self.find_storage_problem(has_blobs=True)
-            )
+            for delay_s in (*STAGING_RETRY_DELAYS_S, None):
+                await self._staging_changed.wait_until(lambda: staging.has_ended(view.majority) or is_interrupted())
+                failed_ids = staging.list_failed_ids()
+                is_reached = view.quorum.is_reached_by(item for item in members if item.replica_id not in failed_ids)
+                if is_reached or not failed_ids or is_interrupted():
+                    return
+                if delay_s is not None:
+                    await self._staging_changed.wait_until(is_interrupted, delay_s)
+                    self._stager.start_transfers(staging, draft, blobs, () if is_interrupted() else failed_ids)
         finally:
             staging.is_awaited = False
-        failed_ids = staging.list_failed_ids()
-        is_reached = view.quorum.is_reached_by(item for item in members if item.replica_id not in failed_ids)
-        if failed_ids and not (is_reached or self.is_lost or self.find_storage_problem(has_blobs=True)):
-            raise StorageUnavailableError(
-                f"{format_ids('coordinator', failed_ids)} could not take size_bytes={sum(map(len, blobs))}, as for "
-                "lack of memory; nothing was committed"
-            )
+        raise StorageUnavailableError(
+            f"{format_ids('coordinator', failed_ids)} could not take size_bytes={sum(map(len, blobs))} in "
+            f"attempt_count={len(STAGING_RETRY_DELAYS_S) + 1}, as for lack of memory; nothing was committed"
+        )
 
     def require_space_after(self, blobs: Sequence[bytes]) -> None:
         """Raise StorageUnavailableError if large `blobs` would leave no majority whose disks are not full."""

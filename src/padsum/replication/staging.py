@@ -58,12 +58,17 @@ class BlobStager:
             if not (staging.is_awaited or task.done())
         ]
         staging = self._stagings[self._store.log_format.get_blob_digests(draft)] = Staging({}, now)
-        for replica_id in replica_ids:
-            if late_ids.count(replica_id) <= 1:
-                task = asyncio.create_task(self._transfer_blobs(replica_id, StageBlobs(draft, blobs)))
-                task.add_done_callback(lambda _: self._on_change())
-                staging.tasks[replica_id] = task
+        self.start_transfers(staging, draft, blobs, [key for key in replica_ids if late_ids.count(key) <= 1])
         return staging
+
+    def start_transfers(
+        self, staging: Staging, draft: Any, blobs: tuple[bytes, ...], replica_ids: Collection[int]
+    ) -> None:
+        """These replace the replicas' earlier transfers in `staging`, which must have ended."""
+        for replica_id in replica_ids:
+            task = asyncio.create_task(self._transfer_blobs(replica_id, StageBlobs(draft, blobs)))
+            task.add_done_callback(lambda _: self._on_change())
+            staging.tasks[replica_id] = task
 
     def get_free_bytes(self, replica_id: int) -> int:
         heartbeat = self._peers.heartbeats.get(replica_id)
