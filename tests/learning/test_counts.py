@@ -303,3 +303,9 @@ def test_site_refuses_a_label_that_its_import_has_dropped(label, label_map, is_c
 def test_site_counts_a_label_that_its_map_keeps():
     dataset = build_site_with_findings({"covid19": ("covid19",)})
     assert build_contributor(dataset=dataset).compute(create_count(labels=["COVID-19"])).values.any()
+
+
+def test_site_does_not_report_another_spelling_as_an_omitted_finding():
+    contributor = build_contributor(dataset=build_site_with_findings({}))
+    contributor.compute(create_model(build_job(backbone="other", feature_count=1, labels=("covid_19",))))
+    assert not contributor.local_problem
