@@ -24,11 +24,25 @@ def log():
 
 async def test_statistic_survives_the_loss_of_the_last_model_of_its_job(log, tmp_path):
     archive = Archive(log, tmp_path)
-    assert (await attach_statistic(archive, create_model(build_job()))).statistic is not None
-    assert (await attach_statistic(archive, create_model(build_job(backbone="other")))).statistic is None
+    assert (await attach_statistic(archive, create_model(build_job()), {})).statistic is not None
+    assert (await attach_statistic(archive, create_model(build_job(backbone="other")), {})).statistic is None
 
 
 async def test_no_job_starts_while_the_statistic_is_unreadable(log, tmp_path):
     log.read_blob = mock.AsyncMock(side_effect=DiskReadError)
     with pytest.raises(DiskReadError):
-        await attach_statistic(Archive(log, tmp_path), create_model(build_job()))
+        await attach_statistic(Archive(log, tmp_path), create_model(build_job()), {})
+
+
+async def test_start_reads_no_model_of_the_queued_jobs_without_a_statistic(tmp_path):
+    source, *queued_models = (create_model(build_job(), job_number=number) for number in range(1, 5))
+    log = MemoryLog()
+    for model in (source := advance_to(source, "training"), *queued_models):
+        log.blobs[model.digest] = model.serialize()
+        log.append_entry(JobChanged("running" if model is source else "queued", model.digest, True, model.job_id))
+    log.state.index = len(log.entries)
+    assert len(await (archive := Archive(log, tmp_path)).list_jobs()) == 4
+    log.read_blob = mock.AsyncMock(wraps=log.read_blob)
+    jobs = {model.job_id: mock.Mock(model=model) for model in queued_models}
+    assert (await attach_statistic(archive, create_model(build_job()), jobs)).has_statistic
+    assert {call.args[0] for call in log.read_blob.call_args_list} == {source.digest}

@@ -185,7 +185,7 @@ def test_later_job_gets_a_statistic_although_a_site_has_sent_garbage_on_purpose(
 
 
 def test_sites_supply_the_statistic_from_their_models_although_a_listed_one_is_down(monkeypatch):
-    async def attach_nothing(_, archive, model):
+    async def attach_nothing(_, archive, model, jobs):
         return model
 
     def run_faults(simulation):

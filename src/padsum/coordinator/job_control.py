@@ -108,7 +108,7 @@ class JobControl:
     async def _add_job(self, model: GlobalModel, request: requests.StartJob) -> requests.StartedJob:
         signed_job = model.progress.signed_job
         number = (signed_job and signed_job.decode_statement().job_number) or await self.reserve_number()
-        model = await attach_statistic(self._archive, model)
+        model = await attach_statistic(self._archive, model, self.term.leader.jobs)
         try:
             roster_ids, costs = self.term.leader.sessions.roster.hospital_ids, self.term.leader.state.privacy_costs
             await check_earlier_cohorts(model.job, roster_ids, costs, self._archive)
@@ -242,7 +242,7 @@ class JobControl:
             try:
                 model = await self._wait_for_model(job_id)
                 if model.statistic is None:
-                    model = await attach_statistic(self._archive, model)
+                    model = await attach_statistic(self._archive, model, self.term.leader.jobs)
             except Exception:
                 self._unloadable_ids.add(job_id)
                 raise

@@ -51,13 +51,17 @@ def describe_partial_release(model: GlobalModel, roster_ids: Set[int]) -> list[s
     ]
 
 
-async def attach_statistic(archive: Archive, model: GlobalModel) -> GlobalModel:
-    """Return the first version `model` with the statistic for its key, or unchanged if no stored job has it."""
+async def attach_statistic(archive: Archive, model: GlobalModel, jobs: Mapping[str, JobCoordinator]) -> GlobalModel:
+    """Return the first version `model` with the statistic for its key, or unchanged if no stored job has it.
+
+    No model is read of those of the leader's `jobs` that lack a statistic, as a whole queue may.
+    """
     if not (key := model.progress.statistic_key):
         return model
+    skipped_ids = {job_id for job_id, job in jobs.items() if job.history and not job.model.has_statistic}
     for job in reversed(await archive.list_jobs()):
         # The index lacks the name and the key of a job whose last checkpoint is unavailable.
-        if job.name is not None and job.statistic_key != key:
+        if job.job_id in skipped_ids or (job.name is not None and job.statistic_key != key):
             continue
         if (source := await find_last_model(archive, job)) is None:
             logger.warning("no model of job %d remains, which may have had the feature statistic", job.number)
