@@ -1,13 +1,15 @@
 """The feature statistic survives the loss of its closed round, and that of every coordinator's copy."""
 
 import itertools
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.requests import SetJobStatus
+from padsum.coordinator.requests import SetJobStatus, StartJob
 from padsum.learning.feature_statistic.record import RECORD_NAME
 from padsum.learning.model import load_model
+from tests.simulation import real_jobs
 from tests.simulation.loop import ViolationError
 from tests.simulation.real_jobs import JobSimulation
 from tests.simulation.sites import Administrator
@@ -39,6 +41,10 @@ class StatisticSimulation(JobSimulation):
         else:
             self._changed_at = self.timeline.now
             super()._run_operator()
+
+    def find_job(self, job_number):
+        leaders = (machine.term.leader for machine in self.coordinators if machine.term)
+        return next(filter(None, (leader.jobs.get(self.job_ids[job_number - 1]) for leader in leaders)), None)
 
     def wait_for_model(self, job_number):
         """Return the job's model once it is past its centering round."""
@@ -130,6 +136,32 @@ def test_later_job_repeats_the_round_once_a_listed_site_has_returned():
         assert origin.cost == pytest.approx(0.115 * first_model.progress.budget)
         first, second = simulation.list_closed_releases()
         assert first == second
+
+    StatisticSimulation().run(run_faults)
+
+
+def test_job_without_a_listed_site_awaits_the_repeat_of_another_job(monkeypatch):
+    """Its wait for the lost round itself does not shorten that."""
+
+    def run_faults(simulation):
+        simulation.lose_closed_release()
+        simulation.hospitals[-1].stop()
+        simulation.start_machines(simulation.coordinators)
+        cohort_ids = tuple(range(real_jobs.HOSPITAL_COUNT - 1))
+        with monkeypatch.context() as patch:
+            patch.setattr(real_jobs, "build_job", partial(real_jobs.build_job, hospital_ids=cohort_ids))
+            model = simulation._create_job()
+        for _ in range(100):
+            if simulation.find_job(2):
+                break
+            simulation.send_request(StartJob(model.serialize()))
+            simulation.timeline.run_until(simulation.timeline.now + 0.1)
+        assert simulation.find_job(1).rounds
+        run_until(simulation, lambda: not simulation.find_job(1).rounds, TIMEOUT_S)
+        simulation.timeline.run_until(simulation.timeline.now + 0.6 * simulation.settings.timeout_s)
+        simulation.hospitals[-1].start()
+        assert simulation.wait_for_model(1).has_statistic and simulation.wait_for_model(2).has_statistic
+        simulation.is_operator_idle = False
 
     StatisticSimulation().run(run_faults)
 

@@ -49,6 +49,17 @@ def _awaits_statistic(job: JobCoordinator, jobs: Iterable[JobCoordinator]) -> bo
     )
 
 
+def _list_releasing_cohorts(
+    job: JobCoordinator, jobs: Iterable[JobCoordinator], state: LogState
+) -> list[frozenset[int]]:
+    """Return the cohorts of the running jobs that have yet to release the statistic that `job` needs."""
+    return [
+        other.subscriptions.cohort_ids
+        for other in (jobs if job.model.is_release() else ())
+        if other.is_running(state) and other.model.is_release() and other.model.statistic_key == job.model.statistic_key
+    ]
+
+
 def _has_unloaded_job(jobs: Mapping[str, JobCoordinator], state: LogState) -> bool:
     """Only its model tells whether a job with a closed round has released a statistic, and which."""
     return any(job_id not in jobs and job.closed_round_count for job_id, job in state.jobs.items())
@@ -117,6 +128,7 @@ class RoundOpener:
                     job.planner.awaits_statistic = _awaits_statistic(job, jobs.values()) or (
                         job.model.is_release() and now < self._loading_deadline and _has_unloaded_job(jobs, state)
                     )
+                    job.planner.releasing_cohorts = _list_releasing_cohorts(job, jobs.values(), state)
                     effects += self._update_timeout(job, now)
                     effects += self._plan_round(job, now)
                     effects += self._update_report_interval(job, state, now)

@@ -1,7 +1,7 @@
 """Finds, in what a job's subscribers report, the feature statistic that the coordinators have lost."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Set
 
 from padsum.masking.policy import Policy
 from padsum.protocol.leader.subscriptions import Subscriptions
@@ -25,11 +25,12 @@ def find_repeatable_release(subscriptions: Subscriptions, policy: Policy) -> Rel
     return None
 
 
-def has_lost_release(subscriptions: Subscriptions) -> bool:
-    """Return whether the reports of further sites may yet give one of the other two functions a result."""
+def has_lost_release(subscriptions: Subscriptions, cohorts: Collection[Set[int]]) -> bool:
+    """Return whether further reports may yet restore the statistic, in this job or in one with any of `cohorts`."""
     return any(item.statistic_parts for item in subscriptions.by_hospital.values()) or any(
-        item.is_closed and subscriptions.cohort_ids.issuperset(item.participant_ids)
+        item.is_closed and set(item.participant_ids) <= cohort_ids
         for item in set(_collect_reports(subscriptions).values())
+        for cohort_ids in (subscriptions.cohort_ids, *cohorts)
     )
 
 

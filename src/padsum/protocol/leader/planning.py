@@ -41,6 +41,8 @@ class RoundPlanner:
         self.widths = WidthController()
         # Whether another job is releasing, or has released, the statistic that this one needs.
         self.awaits_statistic = False
+        # Those of the running jobs that still need the same statistic, and so may repeat its lost round.
+        self.releasing_cohorts: Collection[Set[int]] = ()
         # The sites' copy of the statistic, or a release that they can repeat. The daemon puts it into the job's model.
         self.lost_statistic: bytes | Release | None = None
         # Of the last plan.
@@ -52,6 +54,7 @@ class RoundPlanner:
         self._blocked_since, self._invites_all = math.inf, False
         self._last_wait: Wait | None = None
         self._repeat_count = 0
+        self._has_awaited_statistic = False
         self._term = term
         self._federation_policy, self._min_participants = policy, policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -78,6 +81,10 @@ class RoundPlanner:
         allocation: Allocation = SOLE_ALLOCATION,
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
+        if self._has_awaited_statistic and not self.awaits_statistic:
+            # The other job's round may have been lost at its timeout, which would leave no time for its repeat.
+            self._scheduler.quorum.restart_deadline()
+        self._has_awaited_statistic = self.awaits_statistic
         suspended_ids = self._health.get_suspended_ids(now)
         if not self._invites_all:
             suspended_ids |= self._health.get_avoided_ids(now)
@@ -179,7 +186,7 @@ class RoundPlanner:
         abstentions = (*self._sessions.abstentions.items(), *self._subscriptions.abstentions.items())
         refusing_ids = {key for key, item in abstentions if item in ("refused", "left")}
         possible_count = len(set(self._scheduler.availability.cohort_ids) - self._low_weights.keys() - refusing_ids)
-        is_possible = possible_count >= release_size or has_lost_release(self._subscriptions)
+        is_possible = possible_count >= release_size or has_lost_release(self._subscriptions, self.releasing_cohorts)
         if not is_possible or now >= self._scheduler.quorum.get_deadline(requires_full_participation=True):
             return None
         reason = f"waiting briefly for {release_size} hospitals, which the feature statistic needs"
