@@ -1,7 +1,11 @@
+import os
+import threading
+
 from padsum import events
 from padsum.audit.findings import Findings
 from padsum.audit.history import read_events
 from padsum.audit.log import FILE_PATTERN, MAX_FILE_COUNT, AuditLog
+from tests.support.waiting import wait_until
 
 START = events.NodeStarted("hospital-0")
 
@@ -45,3 +49,31 @@ def test_log_keeps_its_latest_events_within_its_size(tmp_path):
     run_process(tmp_path, *recorded_events, max_file_bytes=700, max_file_count=3)
     kept_events = list_events(tmp_path)
     assert kept_events == recorded_events[-len(kept_events) :] and len(list(tmp_path.iterdir())) == 3
+
+
+def test_hung_write_blocks_no_caller_and_its_backlog_is_stored_in_order(tmp_path, monkeypatch):
+    (log := AuditLog(tmp_path)).record(START)
+    is_released, write = threading.Event(), os.write
+
+    def write_after_release(descriptor, data):
+        if b"VersionShown" in data:
+            is_released.wait(30)
+        return write(descriptor, data)
+
+    monkeypatch.setattr(os, "write", write_after_release)
+    monkeypatch.setattr("padsum.audit.log.WRITE_TIMEOUT_S", 0.01, raising=False)
+    monkeypatch.setattr("padsum.audit.log.MAX_BACKLOG_COUNT", 3, raising=False)
+    recorded_events = [events.VersionShown(round_id, b"") for round_id in range(5)]
+    try:
+        for event in recorded_events:
+            log.record(event)
+            assert list_events(tmp_path) == [START]
+        assert log.lost_count == 2
+    finally:
+        is_released.set()
+    wait_until(lambda: len(list_events(tmp_path)) == 4, "the backlog is stored")
+    log.record(START)
+    wait_until(lambda: len(list_events(tmp_path)) == 5, "the next event is stored")
+    assert list_events(tmp_path) == [START, *recorded_events[:3], START]
+    assert b'"EventsLost","count":2' in max(tmp_path.iterdir()).read_bytes()
+    log.close()

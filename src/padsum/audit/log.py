@@ -5,12 +5,19 @@ import fcntl
 import hashlib
 import logging
 import os
+import queue
 import threading
 import time
+import weakref
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.events import AuditRecord, Event, EventsLost
@@ -20,6 +27,11 @@ MAX_FILE_COUNT = 64
 # A new process continues a file below this size, so that a restart loop leaves few files.
 MAX_CONTINUED_BYTES = 2**20
 FILE_PATTERN = "events-*.jsonl"
+# A caller, which is usually the event loop, waits this long for the write of its event.
+WRITE_TIMEOUT_S = 5.0
+MAX_BACKLOG_COUNT = 1024
+
+_TaskQueue: TypeAlias = queue.SimpleQueue[tuple[Callable[[], None], Future[None]] | None]
 
 logger = logging.getLogger(__name__)
 
@@ -51,39 +63,80 @@ class AuditLog:
         self._descriptor: int | None = None
         self._file_bytes = 0
         self._previous_hash: bytes | None = None
-        self.lost_count = 0
+        self._failed_count = self._dropped_count = 0
         self._lock = threading.Lock()
+        # Not a ThreadPoolExecutor, whose threads the interpreter joins at its exit, even in a hung write.
+        self._tasks: _TaskQueue | None = None
+        self._backlog: deque[Future[None]] = deque()
+
+    @property
+    def lost_count(self) -> int:
+        """The events that are lost, and that no stored EventsLost has counted yet."""
+        return self._failed_count + self._dropped_count
 
     def record(self, event: Event) -> None:
-        """Append `event`, from any thread. A full disk costs the event, and never the daemon."""
+        """Append `event`, from any thread. A full or hung disk costs the event, and never the daemon.
+
+        This returns after the write, unless the disk has stalled: then up to MAX_BACKLOG_COUNT events wait in memory.
+        """
         with self._lock:
-            try:
-                if self.lost_count:
-                    self._append_event(EventsLost(self.lost_count))
-                    self.lost_count = 0
-                self._append_event(event)
-            except OSError as error:
-                if not self.lost_count:
-                    logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
-                self.lost_count += 1
+            while self._backlog and self._backlog[0].done():
+                self._backlog.popleft()
+            if len(self._backlog) >= MAX_BACKLOG_COUNT:
+                self._dropped_count += 1
+                return
+            record = ChainedRecord(time.time(), get_monotonic_time(), event)
+            dropped_count, self._dropped_count = self._dropped_count, 0
+            self._run_task(partial(self._store_record, record, dropped_count), is_always_awaited=False)
 
     def record_update(self, round_id: int, vector: Any) -> None:
         """Discard `vector`: an audit log holds no updates."""
 
     def close(self) -> None:
+        with self._lock:
+            if self._tasks is not None:
+                self._run_task(self._close_file, is_always_awaited=True)
+
+    def _run_task(self, task: Callable[[], None], *, is_always_awaited: bool) -> None:
+        """Run `task` in the writer's thread. Wait for WRITE_TIMEOUT_S, unless an earlier one is still unfinished."""
+        if self._tasks is None:
+            tasks: _TaskQueue = queue.SimpleQueue()
+            threading.Thread(target=_run_tasks, args=(tasks,), name="audit-log", daemon=True).start()
+            weakref.finalize(self, tasks.put, None)
+            self._tasks = tasks
+        is_stalled = bool(self._backlog) and not self._backlog[-1].done()
+        self._tasks.put((task, future := Future[None]()))
+        try:
+            future.result(0 if is_stalled and not is_always_awaited else WRITE_TIMEOUT_S)
+        except TimeoutError:
+            self._backlog.append(future)
+
+    def _store_record(self, record: ChainedRecord, dropped_count: int) -> None:
+        self._failed_count += dropped_count
+        try:
+            if self._failed_count:
+                self._append_record(replace(record, event=EventsLost(self._failed_count)))
+                self._failed_count = 0
+            self._append_record(record)
+        except OSError as error:
+            if not self._failed_count:
+                logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
+            self._failed_count += 1
+
+    def _close_file(self) -> None:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
 
-    def _append_event(self, event: Event) -> None:
+    def _append_record(self, record: ChainedRecord) -> None:
         if self._previous_hash is None:
             self._previous_hash = _read_last_hash(self.directory)
-        record = ChainedRecord(time.time(), get_monotonic_time(), event, self._previous_hash)
+        record = replace(record, previous_hash=self._previous_hash)
         line = self._encoder.encode(record) + b"\n"
         if self._descriptor is None or self._file_bytes >= self._max_file_bytes:
             if self._descriptor is not None:
                 _sync_file(self._descriptor)
-            self.close()
+            self._close_file()
             self._descriptor = self._open_next_file()
             self._file_bytes = os.fstat(self._descriptor).st_size
         if os.write(self._descriptor, line) < len(line):
@@ -120,6 +173,15 @@ class AuditLog:
             return descriptor
         os.close(descriptor)
         return None
+
+
+def _run_tasks(tasks: _TaskQueue) -> None:
+    for task, future in iter(tasks.get, None):
+        try:
+            future.set_result(task())
+        except Exception as error:
+            future.set_exception(error)
+        del task, future  # The task refers to its log, whose collection ends this thread.
 
 
 def open_audit_log(directory: Path, retention_days: float | None) -> AuditLog:
