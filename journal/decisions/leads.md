@@ -9,7 +9,7 @@ issue yet. Remove a lead when it has been tried.
   `init` reserves 13 of 27,304 ports only while it runs, and another test can take one before `up`. Taking one by hand gives exactly that symptom with 0.4.0: `up` exits, and every connection is refused.
   A cluster that takes 50 ports in that window collides with a probability of 2.4%. The recording repeats its start only after `up` has named a port in use, so it hides no other failure.
   Release 0.1.0 also once reported no healthy replicas at its first start.
-- Audit logs are written on the event loop, so a file system that also blocks unsynced writes probably freezes any node.
+- A key server appends to `plan-draws.jsonl` on the event loop, so a file system that also blocks unsynced writes probably freezes it.
 - In two of six runs of `all_faults`, one of them with 0.3.0, an etcd member exited on a failed write. The scenario's full disks are the likely cause.
 - `recover --discard-job` is untested while the model's holder is offline.
 - Three in-process replicas once sent no reply for 3 s, in a test on two cores.
