@@ -216,11 +216,13 @@ class OperatorService:
     async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
         with contextlib.suppress(ReplicationError):
             await self.status_builder.recent_rounds.read_new_entries()
-        if (current := self._get_term()) is not None:
-            await replay_earlier_rounds(current.leader, self.archive)
-        # A deposed leader must not present its outdated figures as the leader's.
-        term = self._get_term() if await self._replica.confirm_leadership() else None
+        if (term := await self._find_confirmed_term()) and await replay_earlier_rounds(term.leader, self.archive):
+            term = await self._find_confirmed_term()
         return self.status_builder.build_status(term, include_links, job_id)
+
+    async def _find_confirmed_term(self) -> LeaderTerm | None:
+        """A deposed leader must not present its outdated figures as the leader's."""
+        return self._get_term() if await self._replica.confirm_leadership() else None
 
     async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
         if isinstance(request, requests.LeaderRequest):

@@ -14,12 +14,15 @@ REPLAYED_ROUND_COUNT = 16
 READ_TIMEOUT_S = 0.5
 
 
-async def replay_earlier_rounds(leader: Leader, archive: Archive) -> None:
+async def replay_earlier_rounds(leader: Leader, archive: Archive) -> bool:
+    """Return whether any job has lacked them."""
+    jobs = [job for job in leader.jobs.values() if job.lateness.lacks_rounds]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(READ_TIMEOUT_S):
-            for job in [job for job in leader.jobs.values() if job.lateness.lacks_rounds]:
+            for job in jobs:
                 with contextlib.suppress(PadsumError):
                     await _replay_rounds(job, archive)
+    return bool(jobs)
 
 
 async def _replay_rounds(job: JobCoordinator, archive: Archive) -> None:
