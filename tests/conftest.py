@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from padsum.protocol import job_errors
+from tests.support.daemon_logs import check_job_errors
 from tests.support.learning import seed_noise
 
 
@@ -27,6 +28,23 @@ def fatal_job_errors(request, monkeypatch):
     """No boundary hides an exception from a test, unless that test uses `job_boundaries`."""
     if "job_boundaries" not in request.fixturenames:
         monkeypatch.setattr(job_errors, "FATAL_ERRORS", (Exception,))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Applies the rule of `fatal_job_errors` to daemons in other processes, before pytest deletes their logs."""
+    yield tmp_path
+    if "job_boundaries" not in request.fixturenames:
+        check_job_errors(tmp_path)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def checked_module_logs(tmp_path_factory):
+    """Does the same for the clusters of module-scoped fixtures."""
+    earlier_paths = set((base_directory := tmp_path_factory.getbasetemp()).iterdir())
+    yield
+    for path in set(base_directory.iterdir()) - earlier_paths:
+        check_job_errors(path)
 
 
 @pytest.fixture

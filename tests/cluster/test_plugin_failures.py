@@ -3,6 +3,7 @@
 import pytest
 
 from padsum import api
+from padsum.scheduling.settings import RoundSettings
 from tests.cluster.test_own_data_and_models import HOSPITAL_COUNT, start_idle_cluster, start_job
 from tests.learning.plugins.test_isolation import IMPORT_PATH, wait_for_trainer_exit
 from tests.support.cluster import run_padsum
@@ -11,9 +12,7 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture
 def cluster(tmp_path):
-    # A pause lets active rounds finish, so with overlapping ones the round count would depend on the machine's speed.
-    learning = {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}
-    with start_idle_cluster(tmp_path, learning, rounds={"interval_s": 0, "max_active_rounds": 1}) as cluster:
+    with start_idle_cluster(tmp_path, {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}) as cluster:
         yield cluster
 
 
@@ -26,6 +25,23 @@ def start_private_job(cluster, directory, *assignments):
     """The daemons' noise has no seed. At this epsilon, one round's failure signal has over 20 deviations."""
     settings = f'trainer="{IMPORT_PATH}"', f'trainer_options.fault_directory="{directory}"', "privacy.epsilon=100"
     start_job(cluster, directory / "dataset", *settings, "evaluation_interval=0", *assignments)
+
+
+def wait_for_pause(cluster, previous_round_count):
+    """The next round must detect the failure. Only the rounds that are active with it may follow, and spend budget."""
+
+    def has_halted(status):
+        # With the most overlap, the second failure takes the job's last round.
+        is_halted = status.job_status == "paused" or status.is_job_finished
+        return is_halted and status.job.round_count > previous_round_count
+
+    status = cluster.wait_for_status(has_halted, "the job is paused")
+    progress, max_round_count = status.job, previous_round_count + RoundSettings().max_active_rounds
+    assert progress.plugin_failures.detected_round_count == previous_round_count + 1
+    assert progress.round_count <= max_round_count and not status.active_rounds
+    max_cost = (max_round_count + status.abandoned_round_count) * progress.max_round_cost
+    assert 0 < progress.spent_cost <= max_cost * (1 + 1e-9)
+    return status
 
 
 def test_stopped_job_ends_its_calls_and_failing_job_pauses_until_it_is_resumed(cluster, tmp_path):
@@ -47,12 +63,10 @@ def test_stopped_job_ends_its_calls_and_failing_job_pauses_until_it_is_resumed(c
         "failed or exceeded job.training_s=1"
         in run_padsum("job", "wait", cluster.directory, expected_exit_code=1).stderr
     )
-    status = cluster.wait_for_status(lambda status: status.job_status == "paused", "the job is paused")
-    assert status.job.round_count == 1 and not any(hospital.problem for hospital in status.hospitals)
+    status = wait_for_pause(cluster, 0)
+    assert not any(hospital.problem for hospital in status.hospitals)
     assert status.health.problems[0].cause == "plugin_failures"
     assert "at most hospitals" in api.build_report(cluster.directory).learning_problem
 
     run_padsum("job", "resume", cluster.directory)
-    cluster.wait_for_status(
-        lambda status: (status.job_status, status.job.round_count) == ("paused", 2), "the job is paused again"
-    )
+    wait_for_pause(cluster, status.job.round_count)

@@ -107,7 +107,6 @@ class RecoverySimulation(Simulation):
         self.log("ALL FAULTS END")
         while not any(checker.rounds[key].opened_at > repaired_at for key in checker.saved_rounds):
             self._require(timeline.now - repaired_at <= timeout_s, f"no round is saved within {timeout_s:.1f} s")
-            self.faults.follow_clock_advice()
             timeline.run_until(timeline.now + CHECK_INTERVAL_S)
         resume_s, update_count = timeline.now - repaired_at, self._count_updates()
         duration_s = self._run_measurement(self.measured_round_count * self._period_s)

@@ -10,7 +10,7 @@ import numpy as np
 
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.protocol.log import RoundClosed
-from padsum.protocol.round_messages import Response
+from padsum.protocol.round_messages import Response, Upload
 
 # docs/privacy.md requires at least 1.56 steps. The estimate from n values has a relative deviation of 1 / sqrt(2 n).
 MIN_NOISE_STEPS = 1.5
@@ -26,6 +26,7 @@ class Release(NamedTuple):
     account: tuple[str, str]
     cost: float
     is_in_final_log: bool
+    is_repeat: bool = False
 
 
 def find_repeated_uploads(transcript):
@@ -94,15 +95,23 @@ def list_releases(transcript, verdict):
     """Return them by hospital ID, in the order of their times."""
     recording, releases = transcript.recording, defaultdict(list)
     final_hashes = {entry.entry_hash for entry in transcript.final_log}
-    for entry in {entry.body.round_id: entry for entry in list_new_sums(transcript)}.values():
-        body = entry.body
+    new_round_ids = {entry.body.round_id for entry in list_new_sums(transcript)}
+    for _, entry in sorted({entry.body.round_id: entry for entry in transcript.list_entries(RoundClosed)}.items()):
+        body, is_in_final_log = entry.body, entry.entry_hash in final_hashes
         for hospital_id in body.participant_ids:
             update = recording.updates.get((body.round_id, hospital_id), b"")
             time, cost = recording.costs.get(hashlib.sha256(update).digest(), (None, None))
             message = f"round_id={body.round_id} lists hospital_id={hospital_id}, whose update has not passed the noise"
             if verdict.expect("noise", cost is not None, message) and cost:
                 account = body.job_id, body.cost.split
-                releases[hospital_id].append(Release(time, account, cost, entry.entry_hash in final_hashes))
+                if body.round_id in new_round_ids:
+                    releases[hospital_id].append(Release(time, account, cost, is_in_final_log))
+                elif all(item.account != account for item in releases[hospital_id]):
+                    # A job pays once for the statistic. One with a lower epsilon than the first pays its own bound.
+                    uploads = transcript.list_messages(Upload, body.round_id)
+                    time = min(item.time for item in uploads if item.hospital_id == hospital_id)
+                    cost = min(cost, body.cost.max_cost)
+                    releases[hospital_id].append(Release(time, account, cost, is_in_final_log, is_repeat=True))
     return {hospital_id: sorted(items) for hospital_id, items in releases.items()}
 
 
@@ -118,9 +127,12 @@ def check_ledgers(transcript, verdict):
         loss_times = [item.ended_at for item in losses]
         last_loss_time = max(loss_times, default=-math.inf)
         required_costs, spent_costs = Counter(), Counter()
-        for time, account, cost, is_in_final_log in (*releases, Release(math.inf, ("", ""), 0.0, True)):
+        for time, account, cost, is_in_final_log, is_repeat in (*releases, Release(math.inf, ("", ""), 0.0, True)):
             spent_costs[account] += cost
             required_costs[account] += cost * (is_in_final_log or time > last_loss_time)
+            if is_repeat:
+                # The tap reads the ledger only when it adds noise, so the next update or the end shows this charge.
+                continue
             ledger = ledgers[bisect.bisect_right(ledgers, time, key=lambda item: item.time) - 1]
             if time == math.inf:
                 # The site may have lost files since its last update.

@@ -6,6 +6,7 @@ import random
 from padsum.bench.jobs import list_jobs
 from padsum.clock import get_monotonic_time
 from padsum.replication.errors import RestartRequestedError
+from tests.support.daemon_logs import list_job_errors
 from tests.traffic.commands import MEAN_COMMAND_GAP_S, MEAN_DISRUPTION_GAP_S, Operator
 from tests.traffic.disk_steps import DiskSteps
 from tests.traffic.job_steps import JobSteps
@@ -45,7 +46,7 @@ class Script:
                         return
                     await step()
 
-        await self.wait_for_jobs(timeout_s=MEAN_DISRUPTION_GAP_S, is_required=False)
+        await self.wait_for_jobs()
         await asyncio.gather(
             run_steps(commands, MEAN_COMMAND_GAP_S),
             run_steps(site_steps, MEAN_DISRUPTION_GAP_S),
@@ -53,8 +54,8 @@ class Script:
         )
         await self.finish_run()
 
-    async def wait_for_jobs(self, **options):
-        await self.operator.wait_for_rounds(len(list_jobs(self._harness.layout.read_scenario())), **options)
+    async def wait_for_jobs(self):
+        await self.operator.wait_for_rounds(len(list_jobs(self._harness.layout.read_scenario())))
 
     async def finish_run(self):
         """Every job goes on, and its model is then read from coordinators that have only their disks."""
@@ -71,11 +72,13 @@ class Script:
             if not self._is_expected(crash):
                 error = f"{crash.node_name} exited with code {crash.exit_code}: {crash.log_tail}"
                 operator.record_operation("keep running", get_monotonic_time(), error=error, is_required=True)
+        for error in list_job_errors(self._harness.layout.directory):
+            operator.record_operation("keep running", get_monotonic_time(), error=error, is_required=True)
 
     def _is_expected(self, crash):
         """A daemon exits if it cannot read its files at its start. Under the harness, `padsum restart` exits too."""
         return (
             (crash.node_name in self.disks.read_error_names and "Input/output error" in crash.log_tail)
             or (crash.node_name in self.servers.retired_names and "is retired" in crash.log_tail)
-            or RestartRequestedError.__name__ in crash.log_tail
+            or (RestartRequestedError.__name__ in crash.log_tail and self.servers.consume_restart_request(crash))
         )

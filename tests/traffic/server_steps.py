@@ -3,14 +3,22 @@
 import asyncio
 import contextlib
 import itertools
+from typing import NamedTuple
 
 from padsum.bench import disks
 from padsum.bench.monitor import fetch_snapshot
+from padsum.bench.shims import get_true_wall_time
 from tests.traffic.cluster import get_node_id
-from tests.traffic.commands import MEAN_COMMAND_GAP_S
+from tests.traffic.commands import LIVENESS_TIMEOUT_S, MEAN_COMMAND_GAP_S
 
 MIN_COORDINATOR_COUNT, MAX_COORDINATOR_COUNT = 3, 5
 MAX_KEY_SERVER_COUNT = 3
+
+
+class RestartRequest(NamedTuple):
+    started_at: float
+    ended_at: float
+    exited_names: set[str]
 
 
 class ServerSteps:
@@ -20,12 +28,29 @@ class ServerSteps:
         self._machine_numbers = itertools.count(1)
         # The coordinators that have been asked to leave, and so may exit.
         self.retired_names = set()
+        self.restart_requests = []
 
     def _create_machine_directory(self):
         return self._harness.layout.directory / f"former-{next(self._machine_numbers)}"
 
     async def change_leader(self):
-        await self._operator.run_command(self._generator.choice(("handover", "restart")))
+        if (name := self._generator.choice(("handover", "restart"))) == "handover":
+            await self._operator.run_command(name)
+            return
+        started_at = get_true_wall_time()
+        result = await self._operator.run_command(name)
+        # A command that fails may leave a coordinator that is still handing over.
+        ended_at = get_true_wall_time() + (LIVENESS_TIMEOUT_S if result.returncode else 0)
+        self.restart_requests.append(RestartRequest(started_at, ended_at, set()))
+
+    def consume_restart_request(self, crash):
+        """Return whether a `padsum restart` explains `crash`. Each command explains one exit of each coordinator."""
+        for request in self.restart_requests:
+            is_during_request = request.started_at <= crash.wall_time <= request.ended_at
+            if is_during_request and crash.node_name not in request.exited_names:
+                request.exited_names.add(crash.node_name)
+                return True
+        return False
 
     async def resize_coordinators(self):
         if await self._operator.wait_for_replicas():

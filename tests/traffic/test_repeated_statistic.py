@@ -1,11 +1,14 @@
 """The privacy checks accept a repeat of the feature statistic only with the same list and the same integers."""
 
+import hashlib
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from tests.traffic.privacy_checks import check_noise, check_statistics, list_new_sums
+from padsum.learning.job import PrivacySettings
+from tests.traffic.privacy_checks import check_ledgers, check_noise, check_statistics, list_new_sums
+from tests.traffic.recording import Ledger, Operation
 from tests.traffic.verdict import Verdict
 
 HOSPITAL_IDS = tuple(range(12))
@@ -48,3 +51,27 @@ def test_only_an_exact_repeat_is_no_second_sum(changes, expected_violations):
     check_statistics(transcript, verdict)
     assert set(verdict.violations) == expected_violations
     assert len(list_new_sums(transcript)) == 1 + bool(changes)
+
+
+@pytest.mark.parametrize(
+    ("max_cost", "counted_cost", "is_covered"),
+    [(0.2, 0.0, False), (0.2, 0.09, False), (0.2, 0.1, True), (0.05, 0.04, False), (0.05, 0.05, True)],
+)
+def test_site_without_its_ledger_must_count_the_repeat_of_a_lost_round(max_cost, counted_cost, is_covered):
+    """Round 1 of job "a" has cost 0.1, and is lost with hospital 0's ledger. Job "b" repeats it at up to `max_cost`."""
+    transcript, verdict = build_transcript(), Verdict()
+    recording, entries = transcript.recording, transcript.list_entries(None)
+    for entry, job_id, cost in zip(entries, "ab", (0.1, max_cost), strict=True):
+        entry.entry_hash = entry.body.job_id = job_id
+        entry.body.cost = SimpleNamespace(split="train", max_cost=cost)
+    transcript.final_log = entries[1:]
+    transcript.jobs = dict.fromkeys("ab", SimpleNamespace(privacy=PrivacySettings()))
+    transcript.list_messages = lambda *_: [SimpleNamespace(time=3.0, hospital_id=key) for key in HOSPITAL_IDS]
+    recording.costs = {hashlib.sha256(update).digest(): (1.0, 0.1) for update in recording.updates.values()}
+    recording.operations = [Operation("lose ledger", 2.0, 2.0, number=0)]
+    first_costs, final_costs = {("a", "train"): 0.1}, {("a", "train"): 0.1, ("b", "train"): max_cost}
+    recording.ledgers = [Ledger(1.0, key, [first_costs] * 2) for key in HOSPITAL_IDS]
+    recording.ledgers += [Ledger(4.0, key, [final_costs] * 2) for key in HOSPITAL_IDS[1:]]
+    recording.ledgers += [Ledger(4.0, 0, [{("b", "train"): counted_cost}] * 2)]
+    check_ledgers(transcript, verdict)
+    assert set(verdict.violations) == (set() if is_covered else {"ledger covers costs"})
