@@ -1,10 +1,12 @@
-"""Two runs of hospital 0 from one snapshot of its buffers, with a device and with a standard-only key server."""
+"""Two runs of hospital 0 from one snapshot of its buffers, or of its connections to the key servers."""
 
 import asyncio
 import copy
 
 import pytest
+from aiohttp import ClientWebSocketResponse
 
+from padsum.errors import PadsumError
 from padsum.keys.draw_fence import DRAW_COUNTER_FILE_NAME
 from padsum.protocol.job_errors import InvariantError
 from padsum.scheduling.buffers import DrawSummary
@@ -120,3 +122,43 @@ async def test_run_with_its_old_disk_repeats_no_pad_under_a_lying_leader(snapsho
     repeated_material = await snapshot.draw_material(2)
     with mark_known_issue():
         assert repeated_material != material
+
+
+async def test_contributor_that_draws_no_pad_passes_the_checks_too(snapshot):
+    """In a graph, its peers may draw all of its edges, and their buffered pads then mask its update."""
+    assert await snapshot.client.draw_pads(1, [], PAD_BYTES, 25, 25) == {}
+    snapshot.resume_run(restores_disk=False)
+    with pytest.raises(InvariantError, match="resumed from a memory snapshot"):
+        await snapshot.client.draw_pads(1, [], PAD_BYTES, 25, 25)
+
+
+async def test_contributor_that_draws_no_pad_declines_without_its_echo(snapshot):
+    snapshot.withhold_echoes()
+    with pytest.raises(PadsumError, match="echo"):
+        await snapshot.client.draw_pads(1, [], PAD_BYTES, 25, 0.01)
+
+
+@pytest.mark.parametrize("call", ["draw", "fetch"])
+async def test_replayed_reply_of_a_key_server_gives_no_pad(network, monkeypatch, call):
+    """A snapshot has the TLS state, so it decrypts the bytes that the first run has received on that connection."""
+
+    async def request_pads(round_id):
+        client = network.create_client(0)
+        if call == "draw":
+            return await client.draw_pads(round_id, [1], PAD_BYTES, 25, 25, bytes([round_id]))
+        return await client.fetch_pads(1, {1: pad.reference}, PAD_BYTES)
+
+    async def record_message(socket, *arguments):
+        messages.append(await receive(socket, *arguments))
+        return messages[-1]
+
+    async def replay_message(socket, *arguments):
+        return messages.pop(0) if messages else await socket.close() and await receive(socket, *arguments)
+
+    pad = (await network.create_client(1).draw_pads(1, [0], PAD_BYTES, 25, 25))[0]
+    receive, messages = ClientWebSocketResponse.receive, []
+    monkeypatch.setattr(ClientWebSocketResponse, "receive", record_message)
+    assert await request_pads(1)
+    monkeypatch.setattr(ClientWebSocketResponse, "receive", replay_message)
+    assert not await request_pads(2)
+    assert not messages

@@ -13,6 +13,7 @@ import numpy as np
 from padsum.clock import get_monotonic_time
 from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice, KeySettings
+from padsum.errors import PadsumError
 from padsum.keys.batch import BatchSource
 from padsum.keys.device import get_call_path
 from padsum.keys.draw_fence import DrawCounter, DrawFence
@@ -196,7 +197,8 @@ class KeyClient:
         """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`.
 
         A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that, so buffered
-        pads pass a DrawFence. Raise InvariantError if another run from a memory snapshot has drawn.
+        pads pass a DrawFence. Raise InvariantError if another run from a memory snapshot has drawn, and PadsumError if
+        the fence fails a draw without `peer_ids`, whose empty result would count as complete.
         A key server without a reply is awaited for at least `min_timeout_s`.
         """
         peer_ids, session_count = tuple(peer_ids), self._session_count
@@ -205,7 +207,11 @@ class KeyClient:
             for source, group in self._group_peers(peer_ids).items()
         ]
         pads = self._merge_pads(await gather_results(requests))
-        if pads.keys() & self._buffered_links.keys() and not await self._confirm_draw(session_count, void_after_s):
+        # In a graph, the peers' buffered pads mask the update too, even if this hospital draws none.
+        needs_fence = self._buffered_links and (pads or not peer_ids)
+        if needs_fence and not await self._confirm_draw(session_count, void_after_s):
+            if not peer_ids:
+                raise PadsumError("the draw counter's write or the leader's echo has failed")
             for pad in pads.values():
                 pad.destroy()
             return {}
