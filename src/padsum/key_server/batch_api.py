@@ -12,6 +12,8 @@ from padsum.key_server.service import DrawOptions, KeyService
 from padsum.keys.wire import (
     KEY_ID_SIZE,
     MAX_BATCH_BYTES,
+    UNRECORDED_DRAWS_STATUS,
+    UNRECORDED_DRAWS_TEXT,
     BatchRequest,
     DrawRequest,
     FetchRequest,
@@ -55,8 +57,8 @@ class BatchApi:
         options = DrawOptions(message.round_id, message.min_lifetime_s, message.void_after_s)
         service, peer_ids = self._service, message.peer_ids
         if message.plan_hash:
-            peer_ids = service.plan_draws.claim_links(
-                hospital_id, message.plan_hash, peer_ids, message.void_after_s, service.links.clock()
+            peer_ids = await service.plan_draws.claim_links(
+                hospital_id, message.plan_hash, peer_ids, message.void_after_s
             )
         delivery = await service.draw_keys(hospital_id, peer_ids, message.size_bytes, options)
         return b"".join([delivery.material, encode_delivery_header(delivery.header), trailer])
@@ -81,8 +83,9 @@ class BatchApi:
         if len(pools):
             self._service.drain.record_stock_call(hospital_id)
         # A plan's timeout is at most the `min_lifetime_s` of the stock from which it is made.
-        is_serving = self._service.plan_draws.can_serve_plans(message.min_lifetime_s, now)
-        is_link = (pools != NO_POOL) & (is_serving and not self._service.drain.is_active)
+        if len(pools) and not self._service.plan_draws.can_serve_plans(message.min_lifetime_s):
+            raise ApiError(UNRECORDED_DRAWS_STATUS, UNRECORDED_DRAWS_TEXT)
+        is_link = (pools != NO_POOL) & (not self._service.drain.is_active)
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)
         rates[is_link] = links.get_rates(pools)

@@ -1,4 +1,4 @@
-"""The key server's current roster. It is the only state on disk: no key byte is ever written."""
+"""The key server's current roster. The disk holds only this and the record of draws, and never a key byte."""
 
 import logging
 

@@ -19,6 +19,8 @@ from padsum.keys.wire import (
     KEY_ID_SIZE,
     MAX_VOID_ROUNDS,
     MIN_KEY_BYTES,
+    UNRECORDED_DRAWS_STATUS,
+    UNRECORDED_DRAWS_TEXT,
     BatchRequest,
     DrawRequest,
     FetchRequest,
@@ -244,7 +246,10 @@ class BatchSource:
             self._problems.clear_problem(KeyProblemCause.SLOW_REPLIES)
         if reply is not None and reply.status != 200:
             self.endpoint.log_error_reply(reply)
-            self._report_error(call, f"{call} returned status={reply.status}")
+            is_unrecorded = reply.status == UNRECORDED_DRAWS_STATUS
+            self._report_error(
+                call, UNRECORDED_DRAWS_TEXT if is_unrecorded else f"{call} returned status={reply.status}"
+            )
             return None
         return reply
 

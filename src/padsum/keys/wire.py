@@ -29,6 +29,9 @@ SOCKET_PATH = f"{EXTENSION_PREFIX}/socket"
 SOCKET_CALL_PATHS = tuple(f"{EXTENSION_PREFIX}/{call}" for call in ("draw", "fetch", "stock"))
 # A WebSocket reply is the call's body, then its HTTP status and the roster version.
 SOCKET_TRAILER = struct.Struct("<HQ")
+# The reply to a stock call while the server can serve no plan.
+UNRECORDED_DRAWS_STATUS = 507
+UNRECORDED_DRAWS_TEXT = "it cannot write its record of draws, or waits out an incomplete one, as after a power loss"
 
 RoundId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
