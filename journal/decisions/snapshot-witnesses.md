@@ -32,3 +32,5 @@ and also uploads from a buffer while the device, one holder and half of the rost
 
 **Cost.** Each upload with buffered key waits for one fsync and, in parallel, one round trip to the leader; 50 ms more under a leader of 0.5.0. A session that ends in that moment costs the upload and the buffer.
 `draw-counter` grows by one byte per upload. A key server writes one line per draw. None of this was timed, or run with real snapshots.
+
+An [independent check](check-of-snapshots-and-links.md) then found two further ways to use a pad twice, and a gap in the proof's statement.
