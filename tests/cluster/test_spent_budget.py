@@ -109,6 +109,10 @@ def test_epsilon_bound_covers_a_lost_update_that_raised_the_budget(tmp_path):
         for name in cluster.nodes:
             if name.startswith("hospital-"):
                 cluster.nodes[name].kill()
-        cluster.wait_for_status(lambda status: status.epsilon == pytest.approx(2, rel=1e-3), "only the log is known")
+        status = cluster.wait_for_status(
+            lambda status: status.is_leader and all(item.state == "disconnected" for item in status.hospitals),
+            "only the log is known",
+        )
+        assert status.epsilon == pytest.approx(8, rel=1e-3)
         output = run_padsum("status", directory, expected_exit_code=None).stdout
         assert "an upper bound unless only disconnected hospitals know of a higher budget" in " ".join(output.split())
