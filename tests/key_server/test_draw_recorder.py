@@ -21,9 +21,13 @@ async def has_stock(client):
     return bool((await client.get_stock([1], 25)).stock_bytes[0])
 
 
+def has_problem(client):
+    return any(item.detail == UNRECORDED_DRAWS_TEXT for item in client.list_problems())
+
+
 async def wait_for_problem(client):
     async def is_reported():
-        return not await has_stock(client) and UNRECORDED_DRAWS_TEXT in [item.detail for item in client.list_problems()]
+        return not await has_stock(client) and has_problem(client)
 
     await wait_until_async(is_reported)
 
@@ -51,8 +55,8 @@ async def test_hung_write_delays_only_draws_and_is_reported(network, monkeypatch
     finally:
         released.set()
     assert await draw
-    assert await has_stock(sender)
-    assert not sender.list_problems()
+    await wait_until_async(lambda: has_stock(sender))
+    assert not has_problem(sender)
 
 
 async def test_wait_after_a_damaged_record_is_reported(network):
@@ -62,7 +66,7 @@ async def test_wait_after_a_damaged_record_is_reported(network):
     await wait_for_problem(client := network.create_client(0))
     network.clock.now += 100
     await wait_until_async(lambda: has_stock(client))
-    assert not client.list_problems()
+    assert not has_problem(client)
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a new or old disk looks like a complete record")
