@@ -12,6 +12,9 @@
 My first plan for the clock was only the comparison. That left `--offline`, and there a renewal with the right clock did not help either, because the new authority's own certificate
 was not valid yet. So an authority's certificate is now valid from 20 years before. Its start protects nothing.
 
+An independent test, by a model, then ran that renewal as a command, which exited with 2: it first installed the rotation's future certificates in the bundles beside the authority.
+It now leaves such a bundle to the next roster. One that has installed them under the wrong clock gets the renewal at once, since its operator cannot connect without it.
+
 A clock that is behind by more than the certificates' lifetime is refused only by the comparison.
 
 **Test.** `tests/operations/test_succession_checks.py`.

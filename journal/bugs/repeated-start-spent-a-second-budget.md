@@ -5,9 +5,11 @@ command, and that started a second job.
 
 **Cause.** Each call drew a new job ID, and recorded none.
 
-**Fix.** Before it sends a job, the command records the ID in the operator's data directory, under a digest of the settings and the initial model, and deletes it after the reply.
+**Fix.** Before it sends a job, the command records the ID in the operator's data directory, under a digest of the settings and the initial model, and deletes it once it has printed the job.
 A repetition finds that ID in the job list, or else sends it again: a leader of any release accepts an ID once, so a commit that is still in progress cannot be doubled.
 A lock on the record keeps concurrent starts of equal jobs apart.
+
+The first fix deleted the record at the reply. An independent test, by a model, sent Ctrl-C during the sync of that deletion on a slow disk, and got a second job.
 
 **Rejected.** Refusing a job that equals an unfinished one would forbid equal jobs, and miss a short job that has finished meanwhile. My first design sent the same job *number* again.
 But a taken number does not say whether its commit is in progress or has failed, and the ID does.

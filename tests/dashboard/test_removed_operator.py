@@ -1,12 +1,15 @@
 """`padsum member remove` ends an operator's access."""
 
 import asyncio
+import shutil
 from http import HTTPStatus
 from unittest import mock
 
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
+from padsum.cli.up import start_federation
+from padsum.config.dashboard_tokens import compute_token_digest
 from padsum.config.federation import Federation, OperatorSpec
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.dashboard.server import create_application
@@ -102,3 +105,34 @@ async def test_personal_token_of_another_federation_or_with_damage_is_refused(di
     other_token, token = read_token(other, "admin"), read_token(directory, "admin")
     for refused in (other_token, token[:-9], token[:-20] + "A" * 20, "operator.", "operator.\N{EURO SIGN}"):
         assert not await is_accepted(directory, refused)
+
+
+async def test_replacement_that_discards_a_revocation_revokes_the_shared_token_again(directory, tmp_path_factory):
+    """The operator's bundle is all that is left, and has a personal token since a thief's removal."""
+    stolen_token, office = read_token(directory, "admin"), tmp_path_factory.mktemp("office")
+    shutil.copytree(directory / "authority", office / "backup", ignore=shutil.ignore_patterns("dashboard.token"))
+    remove_member(load_authority(directory), "operator-reader")
+    assert read_token(directory, "admin") != stolen_token
+    (directory / "operator-admin").rename(office / "operator-admin")
+    options = "--roster", office / "backup/roster.json", "--federation", office / "backup/federation.toml"
+    options += "--certificates", office / "backup/tls/issued", "--discard-changes"
+    await asyncio.to_thread(run_command, "authority", "replace", office, *options)
+    assert load_authority(office).read_roster().roster.is_revoked(compute_token_digest(stolen_token))
+
+
+async def test_copy_of_the_authority_from_before_a_change_by_hand_revokes_the_current_token(directory):
+    for name in ("operator-admin", "coordinator-0"):
+        (directory / name / "dashboard.token").write_text("a token that was chosen\n")
+    remove_member(load_authority(directory), "operator-reader")
+    assert not await is_accepted(directory, "a token that was chosen")
+    assert await is_accepted(directory, read_token(directory, "admin"))
+
+
+async def test_up_prints_a_valid_token_after_a_replacement_of_the_authority(directory, monkeypatch, capsys):
+    await asyncio.to_thread(run_command, "authority", "replace", directory)
+    monkeypatch.setattr("padsum.launcher.cluster.LocalCluster.start", mock.Mock())
+    monkeypatch.setattr("padsum.launcher.supervisor.interrupt_on_termination", mock.Mock())
+    monkeypatch.setattr("padsum.launcher.supervisor.Supervisor", mock.Mock(side_effect=InterruptedError))
+    with pytest.raises(InterruptedError):
+        start_federation(directory)
+    assert await is_accepted(directory, capsys.readouterr().out.rpartition("#token=")[2].strip())

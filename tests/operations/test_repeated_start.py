@@ -1,10 +1,13 @@
 """The manual tells operators to repeat a command that was interrupted."""
 
 import asyncio
+import errno
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from padsum.cli.job import _submit_job
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator import requests
@@ -131,3 +134,22 @@ async def test_start_that_cannot_be_recorded_says_so(config):
     async with run_term(MemoryLog()) as control:
         assert (await start_job(LocalClient(config, control), JOB, None, (messages := []).append)).number == 1
     assert "check `padsum job list`" in messages[0]
+
+
+async def test_command_that_is_interrupted_before_its_output_can_be_repeated(config, monkeypatch):
+    def call_coordinators(_, call):
+        return asyncio.run_coroutine_threadsafe(call(client), loop).result()
+
+    def print_until_hangup(text):
+        if text.startswith("Started"):
+            raise OSError(errno.EIO, "hangup")
+
+    async with run_term(MemoryLog()) as control:
+        client, loop = LocalClient(config, control), asyncio.get_running_loop()
+        monkeypatch.setattr("padsum.api.calls.call_coordinators", call_coordinators)
+        submit_job = partial(asyncio.to_thread, _submit_job, config.bundle_directory, JOB, None, False)
+        for _ in range(2):
+            with monkeypatch.context() as patch, pytest.raises(OSError, match="hangup"):
+                patch.setattr("typer.echo", print_until_hangup)
+                await submit_job()
+        assert [await submit_job()] == list(client.jobs)

@@ -66,6 +66,19 @@ def test_etcd_keeps_its_certificate_until_that_of_a_rotation_is_valid(office, is
     assert issuer == load_authority(office).issuers["etcd-tls"][0] and is_issued_by(certificate, issuer)
 
 
+@pytest.mark.parametrize("is_installed", [False, True])
+def test_renewal_corrects_the_local_bundle_after_a_rotation_with_a_clock_that_was_ahead(office, is_installed):
+    with shift_clock(certificates, 2), shift_clock(trust, 2 * is_installed):
+        rotate(office)
+        OperatorClient(load_operator_config(office)).close()
+    names = renewal.renew_certificates(authority := load_authority(office))
+    renewal.install_local_renewals(authority, names)
+    renewal.check_credentials(load_operator_config(office))
+    renewal.sign_renewals(authority, names)
+    OperatorClient(config := load_operator_config(office)).close()
+    assert read_certificate(config.credentials.certificate_path) == authority.read_issued("tls", config.name)[0]
+
+
 @pytest.mark.parametrize("offset_days", [-2, 366])
 @pytest.mark.parametrize(
     "command",

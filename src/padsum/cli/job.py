@@ -1,6 +1,7 @@
 """`padsum job`: start, change, pause, resume and stop training jobs."""
 
 import json
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -12,6 +13,7 @@ from padsum.cli.operator import JobOption, ResultsArgument
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
+    from padsum.operations.jobs import Submission
     from padsum.protocol.log import JobStatus
 
 app = typer.Typer(help="Start, change, pause, resume, stop, await or list jobs. Several can run at once.")
@@ -119,9 +121,14 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
     from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
 
-    model, number, is_queued, notes = call_coordinators(
-        directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run)
-    )
+    print_submission = partial(_print_submission, job, is_dry_run)
+    return call_coordinators(
+        directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo, is_dry_run, print_submission)
+    ).model.job_id
+
+
+def _print_submission(job: "JobSpec", is_dry_run: bool, submission: "Submission") -> None:
+    model, number, is_queued, notes = submission
     size = f"{job.rounds} round{'s' * (job.rounds > 1)}, {len(model.parameters)} parameters"
     description = f"job {job.name!r}: {size if job.kind != 'count' else 'one round, for ' + ', '.join(job.labels)}."
     if is_dry_run:
@@ -131,7 +138,6 @@ def _submit_job(directory: Path, job: "JobSpec", weights_path: Path | None, is_d
     typer.echo(
         "It has finished." if model.progress.is_finished else "\n".join([_describe_privacy(model.progress), *notes])
     )
-    return model.job_id
 
 
 def _print_results(directory: Path, job_id: str, timeout_s: float, prevalences: dict[str, float]) -> None:

@@ -11,10 +11,11 @@ def start_federation(directory: FederationArgument) -> None:
     """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
     import time
 
-    from padsum.config.nodes import find_federation_directory
+    from padsum.config.nodes import find_federation_directory, read_latest_roster
     from padsum.dashboard.server import format_dashboard_urls
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
+    from padsum.operations.operator_bundle import update_operator_bundle
     from padsum.operations.transaction import complete_transaction
 
     complete_transaction(directory)
@@ -25,7 +26,8 @@ def start_federation(directory: FederationArgument) -> None:
         cluster.start()
         typer.echo(f"Started {len(cluster.nodes)} nodes. Logs: {directory / LOG_DIRECTORY_NAME}")
         typer.echo(f"Watch it with: padsum status {directory} --watch. Stop it with Ctrl-C.")
-        typer.echo(format_dashboard_urls(cluster.load_operator_config()))
+        update_operator_bundle(operator := cluster.load_operator_config(), read_latest_roster(operator))
+        typer.echo(format_dashboard_urls(operator))
         supervisor = Supervisor(cluster, typer.echo)
         while True:
             time.sleep(POLL_INTERVAL_S)

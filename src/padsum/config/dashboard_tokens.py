@@ -7,6 +7,7 @@ token. Each operator then uses a personal one: its own signature, which is valid
 import base64
 import contextlib
 import hmac
+from pathlib import Path
 
 import msgspec
 from cryptography import x509
@@ -23,11 +24,23 @@ from padsum.transport.pem import read_certificate, read_private_key
 PERSONAL_PREFIX = "operator."
 # Coordinators of an earlier cluster version accept no personal token.
 MIN_CLUSTER_VERSION = 2
+# The shared token that a personal one has replaced. A new authority may discard the roster that has revoked it.
+FORMER_TOKEN_FILE_NAME = f"former-{DASHBOARD_TOKEN_FILE_NAME}"
 
 
 def compute_token_digest(token: str) -> bytes:
     """Return the entry of `Roster.revoked_keys` that revokes the shared `token`."""
     return compute_digest(b"padsum revoked dashboard token\0" + token.strip().encode())
+
+
+def list_shared_tokens(federation_directory: Path) -> set[str]:
+    """Return those of the authority and the bundles beside it. They can differ, for example in an old copy."""
+    tokens = set()
+    for name in (DASHBOARD_TOKEN_FILE_NAME, FORMER_TOKEN_FILE_NAME):
+        for path in federation_directory.glob(f"*/{name}"):
+            with contextlib.suppress(OSError, UnicodeDecodeError):
+                tokens.add(path.read_text().strip())
+    return {token for token in tokens if token and not token.startswith(PERSONAL_PREFIX)}
 
 
 def revoke_shared_tokens(roster: Roster, *tokens: str) -> Roster:
@@ -55,6 +68,8 @@ def update_operator_token(config: OperatorConfig, roster: Roster) -> None:
             paths = config.credentials
             signer = OperatorSigner(read_certificate(paths.certificate_path), read_private_key(paths.private_key_path))
             content = base64.urlsafe_b64encode(msgspec.msgpack.encode(signer.sign("dashboard", None))).rstrip(b"=")
+            if not token.startswith(PERSONAL_PREFIX):
+                write_durably(config.bundle_directory / FORMER_TOKEN_FILE_NAME, token.encode())
             write_durably(config.bundle_directory / DASHBOARD_TOKEN_FILE_NAME, PERSONAL_PREFIX.encode() + content)
 
 

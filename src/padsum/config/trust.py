@@ -29,6 +29,10 @@ from padsum.transport.tls import Credentials
 logger = logging.getLogger(__name__)
 
 
+class FutureCertificateError(ConfigError):
+    """A roster's certificate for this node is not valid yet, by this machine's clock."""
+
+
 def list_credentials(config: NodeConfig) -> list[Credentials]:
     """Return them in the order of TLS_DIRECTORY_NAMES."""
     return [config.credentials, *([config.etcd_credentials] if isinstance(config, CoordinatorConfig) else [])]
@@ -81,7 +85,7 @@ def has_future_certificate(config: NodeConfig) -> bool:
 
 def _is_replacement(renewed: x509.Certificate, installed: x509.Certificate, is_outdated: bool) -> bool:
     if renewed.not_valid_before_utc > (now := datetime.now(UTC)):
-        raise ConfigError(
+        raise FutureCertificateError(
             f"the renewed certificate is valid only from {format_time(renewed.not_valid_before_utc)}: check the clock"
         )
     periods = [(item.not_valid_before_utc, item.not_valid_after_utc) for item in (renewed, installed)]

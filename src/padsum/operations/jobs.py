@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -71,13 +70,19 @@ async def start_job(
     initial_model: Path | Weights | None,
     report_warning: WarningCallback,
     is_dry_run: bool = False,
+    report_submission: Callable[[Submission], object] = lambda _: None,
 ) -> Submission:
     """Sign `job`, and start or queue it. A plug-in trainer runs here once, for its parameters.
 
     If an interrupted call with these arguments has started a job that is not stopped, return that one instead.
+    A call counts as interrupted until `report_submission` has returned.
     Concurrent calls may share `client`. With `is_dry_run`, the leader only checks the job.
     """
-    send_job = partial(_send_job, client, job, initial_model, report_warning, is_dry_run)
+
+    async def send_job(job_id: str) -> Submission:
+        report_submission(submission := await _send_job(client, job, initial_model, report_warning, is_dry_run, job_id))
+        return submission
+
     if is_dry_run:
         return await send_job(generate_job_id())
     weights, _ = await asyncio.to_thread(_load_initial_model, initial_model)
@@ -97,7 +102,8 @@ async def start_job(
                 report_warning(f"An interrupted command has already started this job as number {info.number}.")
                 stored = await client.get_model(None, info.number)
                 model = await asyncio.to_thread(load_model, stored.model)
-                return Submission(model, info.number, info.status == "queued", [])
+                report_submission(submission := Submission(model, info.number, info.status == "queued", []))
+                return submission
         if info is None:
             raise JobStateError(
                 f"an interrupted command has sent this job as job_id={job_id}, which the leader does not list; "

@@ -6,7 +6,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from padsum.config.dashboard_tokens import MIN_CLUSTER_VERSION, compute_token_digest, revoke_shared_tokens
+from padsum.config.dashboard_tokens import (
+    MIN_CLUSTER_VERSION,
+    compute_token_digest,
+    list_shared_tokens,
+    revoke_shared_tokens,
+)
 from padsum.config.federation import (
     MAX_AGGREGATOR_COUNT,
     MAX_HOSPITAL_COUNT,
@@ -332,7 +337,9 @@ def revoke_member(authority: Authority, roster: Roster, identity: Identity) -> R
 
 
 def _revoke_known_token(authority: Authority, roster: Roster, identity: Identity) -> Roster:
-    return revoke_shared_tokens(roster, authority.dashboard_token) if identity.role in TOKEN_ROLES else roster
+    if identity.role not in TOKEN_ROLES:
+        return roster
+    return revoke_shared_tokens(roster, authority.dashboard_token, *list_shared_tokens(authority.directory.parent))
 
 
 def describe_token_change(authority: Authority, previous: Roster, name: str) -> str | None:

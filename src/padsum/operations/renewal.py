@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
+    TLS_DIRECTORY_NAME,
     TLS_DIRECTORY_NAMES,
     NodeConfig,
     check_bundle_owner,
@@ -16,7 +17,7 @@ from padsum.config.nodes import (
     read_latest_roster,
     read_roster,
 )
-from padsum.config.trust import encode_chain, encode_trusted, install_trust, list_credentials
+from padsum.config.trust import FutureCertificateError, encode_chain, encode_trusted, install_trust, list_credentials
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_der, list_certified_hosts
@@ -80,7 +81,12 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
     for node_name in node_names:
         if path_exists(authority.directory.parent / node_name / CONFIG_FILE_NAME):
             config = load_node_config(authority.directory.parent / node_name, NodeConfig)
-            install_trust(config, signed_roster)
+            try:
+                install_trust(config, signed_roster)
+            except FutureCertificateError:
+                # A clock that was ahead has dated them. A bundle that lacks that rotation gets it in the next roster.
+                if read_certificate(config.credentials.authority_path) != authority.issuers[TLS_DIRECTORY_NAME][0]:
+                    continue
             config = load_node_config(config.bundle_directory, NodeConfig)
             renewed_path, key_path = get_renewed_path(authority, node_name), config.credentials.private_key_path
             if (

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from padsum.config.address import parse_address, parse_ip_address
-from padsum.config.dashboard_tokens import PERSONAL_PREFIX, revoke_shared_tokens
+from padsum.config.dashboard_tokens import PERSONAL_PREFIX, list_shared_tokens, revoke_shared_tokens
 from padsum.config.federation import Federation
 from padsum.config.nodes import (
     AUTHORITY_DIRECTORY_NAME,
@@ -113,10 +113,10 @@ def replace_authority(
         first = AuthorityRecord(operator.federation_key, encode_der(first_certificate), b"")
         succession = (*(previous.roster.authorities or [first]), _build_record(keys.signer.public_key, certificates))
         issuers = {name: [certificate, *issuers[name]] for name, certificate in certificates.items()}
-        known_tokens = [token := operator.load_dashboard_token()]
-        if token.startswith(PERSONAL_PREFIX):
+        known_tokens = list_shared_tokens(federation_directory)
+        if (token := operator.load_dashboard_token()).startswith(PERSONAL_PREFIX):
             # New bundles get the authority's token, and operators replace it if it is revoked.
-            known_tokens.append(token := secrets.token_urlsafe(24))
+            known_tokens.add(token := secrets.token_urlsafe(24))
         successor = Authority(directory, federation, KeyStore(directory, keys), issuers, succession, token)
         transaction.write_file(directory / DASHBOARD_TOKEN_FILE_NAME, token.encode())
         successor.write_federation(transaction, federation)
