@@ -215,6 +215,16 @@ def test_second_spare_bundle_takes_no_succession_for_a_rehearsal(load_site):
         start_daemon(load_site("first", 11), log).reserve_round(model.progress)
 
 
+def test_spare_bundle_takes_no_new_enrollment_of_the_site_for_a_rehearsal(load_site, tmp_path):
+    model = (log := CostLog()).start_job(JOB)
+    start_daemon(load_site("first", 3), log).reserve_round(model.progress)
+    log.close_round(model, participant_ids=(3,))
+    run_padsum("member", "add", tmp_path / "first", "--offline", "--new-site")
+    start_daemon(load_site("first", 12), log).reserve_round(model.progress)
+    with pytest.raises(JobRefusedError, match="another hospital ID"):
+        start_daemon(load_site("first", 11), log).reserve_round(model.progress)
+
+
 @pytest.mark.parametrize("charged_index", [None, 0, 1])
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
 def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch, order, charged_index):
@@ -236,6 +246,28 @@ def test_one_of_two_simultaneous_admissions_holds(load_site, monkeypatch, order,
         daemons[1 - index].reserve_round(models[1 - index].progress)
     with pytest.raises(PadsumError, match="not reserved"):
         daemons[1 - index].charge_upload(models[1 - index].progress)
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_job_that_both_admissions_have_counted_does_not_decide_between_them(load_site, monkeypatch, order):
+    daemons = [start_daemon(load_site(name), CostLog()) for name in ("first", "second")]
+    small_job = replace(JOB, privacy=replace(JOB.privacy, epsilon=1.0))
+    for daemon in daemons:
+        daemon.reserve_round(progress := create_model(small_job).progress)
+        daemon.charge_upload(progress)
+        daemon.ledger.flush()
+    daemons[0].refresh_ledger("default")
+    models = sorted((create_model(JOB) for _ in daemons), key=lambda model: model.job_id)
+    with monkeypatch.context() as patch:
+        for daemon, model in zip(daemons, models, strict=True):
+            patch.setattr(daemon.ledger, "refresh_copies", lambda *_: None)
+            daemon.reserve_round(model.progress)
+    for index in order * 3:
+        daemons[index].refresh_ledger("default")
+        daemons[index].ledger.store_changes()
+    daemons[0].reserve_round(models[0].progress)
+    with pytest.raises(JobRefusedError, match="at the same moment"):
+        daemons[1].reserve_round(models[1].progress)
 
 
 def test_running_daemons_of_two_federations_share_the_lifetime_budget(load_site):

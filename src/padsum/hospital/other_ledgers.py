@@ -78,7 +78,7 @@ class CopyReader:
         counts = Counter(
             job_id
             for copy in peer_copies
-            if copy.successor_marker_name not in markers
+            if copy.successor_marker_name not in markers and not any(other.precedes(copy) for other in peer_copies)
             for job_id, account in copy.jobs.items()
             if account.state == "open"
         )

@@ -70,6 +70,7 @@ class _JobState:
     selected: SelectedPatients | None = None  # Those of the last reservation, or None for every patient.
     audited_admission: tuple[float, str] | None = None
     has_all_charges: bool = False
+    counted_job_ids: frozenset[str] = frozenset()  # Those that had a cost at this process's last admission.
     # Those that the data set's copy had when this process last read the other ledgers there.
     published_selections: Mapping[str, PatientSelection] | None = None
     listed_ids: tuple[int, ...] = ()
@@ -162,7 +163,7 @@ class HospitalBudget:
         """
         for job_id, job in list(self._jobs.items()):
             if job.has_all_charges and self._is_overcommitted(self.ledger.get_account(job_id)):
-                foreign_ids = self.ledger.list_foreign_jobs()
+                foreign_ids = set(self.ledger.list_foreign_jobs()) - job.counted_job_ids
                 if any(key < job_id or self.ledger.get_account(key).charged_cost for key in foreign_ids):
                     self.ledger.update_account(job_id, _close_unused_account)
                     self.ledger.store_changes()
@@ -512,6 +513,8 @@ class HospitalBudget:
         self.check_admission(progress, scope)
         if selection is not None:
             account = account.add_selection(selection_id, selection)
+            counted_ids = frozenset(key for key, item in self.ledger.accounts.items() if item.committed_cost)
+            self._jobs[progress.job_id].counted_job_ids = counted_ids
         if account.state == "seen":
             self._jobs[progress.job_id].has_all_charges = not account.spent_cost
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled
