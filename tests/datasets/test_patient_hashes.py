@@ -199,3 +199,17 @@ def test_shuffled_pseudonyms_of_new_embeddings_are_refused_and_corrected_labels_
         import_embeddings("embeddings:second", generator.permutation(400), labels)
     labels[:8] ^= 1
     import_embeddings("embeddings:second", np.arange(400), labels)
+
+
+@pytest.mark.parametrize("prevalences", [(0.02, 0.2), (0.3, 0.05)])
+def test_label_with_another_prevalence_is_refused_only_with_shuffled_pseudonyms(tmp_path, bundle, prevalences):
+    def import_embeddings(name, patient_ids, prevalence):
+        embeddings, labels = generator.normal(size=(1000, 8)), (np.arange(1000) < 1000 * prevalence).astype(int)
+        np.savez(tmp_path / "mass.npz", embeddings=embeddings, labels=labels, patient_ids=patient_ids)
+        api.import_data(tmp_path / "mass.npz", tmp_path / "dataset", backbone=name, stable_patient_ids=bundle)
+
+    generator = np.random.default_rng(0)
+    import_embeddings("embeddings:first", np.arange(1000), prevalences[0])
+    with pytest.raises(DataError, match="the same IDs have other findings"):
+        import_embeddings("embeddings:second", generator.permutation(1000), prevalences[1])
+    import_embeddings("embeddings:second", np.arange(1000), prevalences[1])

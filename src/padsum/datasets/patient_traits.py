@@ -35,8 +35,10 @@ def are_traits_unrelated(
         new = _select_highest_values(common_hashes, new_hashes, new_traits[name])
         if (is_known := (old >= 0) & (new >= 0)).any():
             old, new = (np.sign(values[is_known]) for values in (old, new))
-            observed_count += int((old != new).sum())
-            expected_count += float(old.sum() * (1 - new.mean()) + new.sum() * (1 - old.mean()))
+            # Another prevalence, as of a wider label, forces these disagreements under any IDs.
+            forced_count = abs(int(old.sum()) - int(new.sum()))
+            observed_count += int((old != new).sum()) - forced_count
+            expected_count += float(old.sum() * (1 - new.mean()) + new.sum() * (1 - old.mean())) - forced_count
     return expected_count >= _MIN_EXPECTED_COUNT and observed_count > _MAX_DISAGREEMENT_SHARE * expected_count
 
 
