@@ -41,3 +41,8 @@ def test_finding_of_one_patient_changes_no_unread_row_that_has_every_label(tmp_p
     first, second = align_cells(tmp_path, cells), align_cells(tmp_path, [*cells, "hernia"])
     with mark_known_issue():
         assert np.array_equal(first, second[:-1])
+
+
+def test_negation_of_a_label_is_negative_for_only_that_label(tmp_path):
+    cells = ["mass", "no mass", "not hernia", "normal"]
+    assert align_cells(tmp_path, cells).tolist() == [[1, 0, 0], [0, -1, -1], [-1, 0, -1], [0, 0, 0]]

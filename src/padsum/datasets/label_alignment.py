@@ -11,24 +11,27 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
 from padsum.datasets.label_layouts import NO_FINDING_NAMES
-from padsum.datasets.names import get_name_key
+from padsum.datasets.names import get_name_key, is_negation
 from padsum.datasets.policy import has_labels_from_records
 
 
 def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """Return `dataset` with `label_names` if its labels are from its records, and otherwise unchanged.
 
-    A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives.
+    A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives. Only a
+    negation, such as "no_mass", leaves that of its label.
     """
     names = dataset.label_names
     if not has_labels_from_records(dataset.selection) or tuple(label_names) == names:
         return dataset
     indices = find_label_indices(dataset, label_names)
     is_further = np.isin(np.arange(len(names)), indices, invert=True)
+    # By further finding and label.
+    may_imply = np.array([[not is_negation(name, label) for label in label_names] for name in names])[is_further]
 
     def align_split(examples: Examples) -> Examples:
         labels = np.column_stack([examples.labels, compute_absent_label(examples.labels)]).take(indices, axis=1)
-        labels[(labels == 0) & examples.labels[:, is_further].any(axis=1, keepdims=True)] = MISSING_LABEL
+        labels[(labels == 0) & ((examples.labels[:, is_further] != 0) @ may_imply)] = MISSING_LABEL
         return replace(examples, labels=labels)
 
     train, validation, test = map(align_split, dataset.splits.values())
