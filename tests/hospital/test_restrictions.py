@@ -186,6 +186,23 @@ def test_stricter_settings_return_to_an_old_bundle_until_they_are_undone(
     assert summarize_settings(monitor.settings) == (False, 11, True, ["kept", "children"])
 
 
+@pytest.mark.parametrize("has_later_command", [False, True])
+def test_lost_settings_file_undoes_no_removal_of_a_trainer(config, tmp_path, has_later_command):
+    (path := config.bundle_directory / SETTINGS_FILE_NAME).write_text(LENIENT_SETTINGS)
+    shutil.copytree(config.bundle_directory, tmp_path / "backup")
+    restrict_by_commands(config)
+    path.unlink()
+    commands.pin_decisions(config)
+    if has_later_command:
+        commands.update_settings(config, lambda _: {"min_cohort_size": 24})
+    assert summarize_settings(Site(config).consent.settings) == (True, 24, False, [])
+
+    shutil.rmtree(config.bundle_directory)
+    shutil.copytree(tmp_path / "backup", config.bundle_directory)
+    expected_names = [] if has_later_command else ["kept"]
+    assert summarize_settings(Site(config).consent.settings) == (True, 24, False, expected_names)
+
+
 def test_removed_data_set_has_the_only_copy_of_its_removal(config, tmp_path):
     config = replace(config, learning=replace(config.learning, data=None))
     commands.update_settings(config, lambda _: {"datasets": {"children": tmp_path / "dataset"}})

@@ -14,12 +14,12 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
-from padsum.config.site import Consent, JobDecision, SiteSettings
+from padsum.config.site import SETTINGS_FILE_NAME, Consent, JobDecision, SiteSettings
 from padsum.errors import PadsumError, check_format_version
 from padsum.hospital.dated_settings import SETTING_PREFIX, restrict_settings
 from padsum.hospital.ledger_copies import list_copy_directories
 from padsum.protocol.restrictions import MAX_RESTRICTION_BYTES
-from padsum.storage import decode_with_checksum, encode_with_checksum, read_if_exists
+from padsum.storage import decode_with_checksum, encode_with_checksum, path_exists, read_if_exists
 
 FORMAT_VERSION: Final = 1
 # `Consent.decisions` dates the state and the pauses under these names, which equal no job ID and no statistic's key.
@@ -100,8 +100,13 @@ def apply_restrictions(consent: Consent, restrictions: Iterable[Restriction]) ->
 def restore_settings(
     config: HospitalConfig, settings: SiteSettings, stored: Consent, restored: Consent
 ) -> SiteSettings:
-    """Return the bundle's `settings` with the restrictions that `apply_restrictions` has added to its `stored` ones."""
+    """Return the bundle's `settings` with the restrictions that `apply_restrictions` has added to its `stored` ones.
+
+    Without site.toml, `settings` are only defaults, so all restrictions apply.
+    """
     subjects = {item.job_id for item in restored.decisions[len(stored.decisions) :]}
+    if not path_exists(config.bundle_directory / SETTINGS_FILE_NAME):
+        subjects = {item.subject for item in list_restrictions(restored)}
     return restrict_settings(settings, config.learning.trainer, subjects)
 
 

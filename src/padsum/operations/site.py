@@ -167,6 +167,8 @@ def _restore_decisions(config: HospitalConfig, stored: Consent, settings: SiteSe
     An undated permission may be from a backup, so it follows only the bundle's own decisions, and no later copy.
     """
     settings = restore_settings(config, settings, stored, consent := restore_restrictions(config, stored))
+    if not path_exists(config.bundle_directory / SETTINGS_FILE_NAME):  # Its loss is no edit.
+        return consent, settings
     return date_settings(consent, settings, config.learning.trainer, time.time(), 0.0), settings
 
 
