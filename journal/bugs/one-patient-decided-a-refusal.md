@@ -29,6 +29,7 @@ unless the site refuses every such import or reports wrong negatives. A new impo
 
 - A row that is positive or uncertain for every label of its import does not show whether the other findings were assessed. That needs a further stored column.
 - If IDs do not decide the splits, one removed patient decides whether the new patients of the other splits are read. That changes noisy sums, and no longer a refusal. Never reading new patients in a running job would end it.
+  With such IDs, one moved patient decides the same. `test_one_removed_patient_does_not_decide_whether_new_patients_are_read` is an expected failure.
 
 **Tests.** `tests/datasets/test_label_alignment.py`, `tests/learning/privacy/test_patients.py`, `test_finding_of_one_patient_decides_no_refusal_of_a_training_job`, `test_value_of_one_image_decides_no_refusal_of_subgroups`,
 and the planted bug `moved_patients_are_read` in `tests/simulation/test_site_records.py`.

@@ -85,7 +85,8 @@ class PatientChecker(BudgetChecker):
         records = self._simulation.records.get(self._simulation.timeline.process.machine.node_id)
         group = (SPLITS.index(split) - (records.rotation if records else 0)) % len(SPLITS)
         row_masks = records and records.learning_site.budget.get_row_masks(job_id)
-        is_read = not row_masks or row_masks[SPLITS.index(split)].any()
+        # The masks excuse only an upload whose exact values are all zero.
+        is_read = not row_masks or row_masks[SPLITS.index(split)].any() or self._simulation.has_last_values
         super().observe_update(update, job_id, group, weight * is_read, noise_deviation)
 
     def check_limits(self):

@@ -97,6 +97,7 @@ class ObservedContributor(Contributor):
         machine, progress = self._process.machine, model.progress
         simulation = machine.simulation
         contribution.noise_secret = simulation.generator.randbytes(32)
+        simulation.has_last_values = contribution.values is not None and contribution.values.any()
         symbols = super().encode(contribution, model, encoding, honest_count, plan_hash)
         if model.repeated_release and model.is_release(encoding):
             # Stored integers pass no quantizer.

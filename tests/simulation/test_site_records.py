@@ -23,6 +23,11 @@ BUGS = {
         "moved_patients",
         {"learning.privacy.budget.HospitalBudget.get_row_masks": return_constant(None)},
     ),
+    "computation_ignores_the_row_masks": (
+        "exceeds the budget|the ledger undercounts",
+        "moved_patients",
+        {"learning.contributor.compute_on_selection": lambda compute, *arguments: compute(*arguments[:-1])},
+    ),
     "other_ledgers_are_read_only_at_the_start": (
         "exceeds its limit in two federations",
         "second_federation",

@@ -16,7 +16,9 @@ from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import SPLITS
 from padsum.protocol.costs import SiteCosts
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import (
+    ConstantTrainer,
     advance_model,
     build_contributor,
     build_dataset,
@@ -92,6 +94,14 @@ def test_job_leaves_out_a_patient_while_the_patient_has_moved(tmp_path, model, c
     assert not list_left_out_rows(tmp_path, select_dataset(), model)
 
 
+def test_opaque_trainer_gets_no_row_of_a_moved_patient(tmp_path):
+    trainer = mock.Mock(wraps=ConstantTrainer(0.0))
+    model = create_model(build_job(trainer="own:Trainer"), np.zeros(1000, np.float32))
+    for dataset in (select_dataset(range(18), test=[18, 19]), select_dataset()):
+        assert build_contributor(tmp_path, trainer, dataset).compute(model).error is None
+        assert np.array_equal(trainer.train.call_args.args[1].features, EXAMPLES.features[:18])
+
+
 def test_moved_patient_whose_images_are_then_replaced_stays_out(tmp_path, model):
     assert list_left_out_rows(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model) == [18, 19]
     assert list_left_out_rows(tmp_path, select_dataset(range(18), test=range(30, 42)), model) == [40, 41]
@@ -129,6 +139,18 @@ def test_job_leaves_out_a_new_patient_who_may_be_a_removed_one(tmp_path, model, 
         if not has_ledger:
             (tmp_path / LEDGER_NAME).unlink(missing_ok=True)
     assert not list_left_out_rows(tmp_path, select_dataset([*range(20), 42, 43]), model)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="any new patient of another split may be a removed one")
+def test_one_removed_patient_does_not_decide_whether_new_patients_are_read(tmp_path):
+    left_out_rows = []
+    for train_count in (18, 20):
+        (directory := tmp_path / str(train_count)).mkdir()
+        model = create_model(build_job())
+        assert not list_left_out_rows(directory, select_dataset(range(train_count)), model)
+        left_out_rows.append(list_left_out_rows(directory, select_dataset(range(18), test=range(30, 60)), model))
+    with mark_known_issue():
+        assert left_out_rows[0] == left_out_rows[1]
 
 
 @pytest.mark.parametrize("record", ["lost", "damaged", "of an earlier job", "of a copy that has sent nothing"])

@@ -18,6 +18,7 @@ from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
 from padsum.protocol.weights import choose_weight_limit
 from tests.support.costs import CostLog
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import (
     NO_PRIVACY,
     ConstantTrainer,
@@ -238,6 +239,15 @@ def test_signed_job_bounds_a_lost_job_without_a_logged_round(privacy):
     log.start_session(budget := start_process()).bound_lost_job(model.job_id, model.job)
     assert budget.ledger.get_lifetime_cost() == model.progress.budget
     assert len(budget.ledger.list_unprotected_jobs()) == (not privacy.enabled)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a model or a closed round has a job's budget")
+def test_old_ledger_counts_a_discarded_job_without_a_logged_round():
+    lose_job(log := CostLog(), model := log.start_job(JOB))
+    ledger = log.start_session(start_process()).ledger
+    assert ledger.get_account(model.job_id).state == "uncertain"
+    with mark_known_issue():
+        assert ledger.get_lifetime_cost() >= model.progress.budget
 
 
 def test_job_goes_on_once_an_old_log_that_lacked_it_is_replaced(tmp_path):
