@@ -313,6 +313,25 @@ def test_only_the_logged_import_is_trusted_for_the_rounds_of_a_former_id(tmp_pat
     assert is_accepted(tmp_path, dataset, model, (dataset.revision,), (7,))
 
 
+@pytest.mark.parametrize("has_record", [False, True])
+def test_import_that_a_former_id_has_read_in_part_needs_its_record(tmp_path, model, has_record):
+    moved = select_dataset(range(18), test=[18, 19, *range(30, 40)])
+    assert is_accepted(tmp_path, moved, model)
+    if not has_record:
+        get_record_path(tmp_path, model.job_id).unlink()
+    contributor = build_contributor(tmp_path, dataset=moved)
+    import_ids = FIRST_DATASET.revision, moved.revision
+    contributor.synchronize_costs({model.job_id: SiteCosts("open", 1.0, {}, (7,), import_ids)})
+    # JobAccepted tells a new hospital ID only of its present import.
+    contributor.logged_import_ids = (moved.revision,)
+    if has_record:
+        contributor.compute(model)
+        assert "leaves out 2 images" in contributor.local_problem
+    else:
+        with pytest.raises(JobRefusedError, match="not the only import"):
+            contributor.compute(model)
+
+
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_does_not(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
     assert compute_split_costs(tmp_path, dataset, create_model(build_job())) == [0, 0, 0]

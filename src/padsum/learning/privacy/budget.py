@@ -74,6 +74,7 @@ class _JobState:
     # Those that the data set's copy had when this process last read the other ledgers there.
     published_selections: Mapping[str, PatientSelection] | None = None
     listed_ids: tuple[int, ...] = ()
+    import_ids: tuple[str, ...] = ()  # Those that the job had then read under `listed_ids`.
     # The uploads on the version with `attempted_round_count` rounds.
     attempted_round_count: int | None = None
     attempt_count: int = 0
@@ -123,7 +124,7 @@ class HospitalBudget:
             logged, job = logged_jobs.get(job_id), self._jobs[job_id]
             has_all_charges = job.has_all_charges
             if logged is not None:
-                job.listed_ids = logged.listed_ids
+                job.listed_ids, job.import_ids = logged.listed_ids, logged.import_ids
                 if job_id not in self.ledger.accounts and not (logged.costs or logged.listed_ids):
                     continue
                 account, is_charged = self.ledger.get_account(job_id), any(logged.costs.values())
@@ -251,7 +252,7 @@ class HospitalBudget:
                 "earlier data set, or await the next job"
             )
         # The job may have read only some rows of this import, and the other imports decide which.
-        unrecorded_ids = set(logged_import_ids) - recorded_ids
+        unrecorded_ids = {*logged_import_ids, *map(get_import_revision, job.import_ids)} - recorded_ids
         can_repeat_masks = dataset.revision in recorded_ids or unrecorded_ids == {dataset.revision}
         if not (is_record_complete or (is_import_read and can_repeat_masks)):
             raise JobRefusedError(
