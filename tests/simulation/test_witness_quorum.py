@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from padsum.coordinator.maintenance_requests import AcceptLog, PruneAggregates
 from padsum.coordinator.requests import ChangeRoster, SetJobStatus
 from padsum.masking.policy import Policy
-from padsum.protocol.roster import sign_roster
+from padsum.protocol.roster import Member, sign_roster
 from padsum.protocol.signing import Signer
 from tests.simulation.federation import Simulation
 from tests.simulation.learning import TinyModel
-from tests.simulation.machines import AUTHORITY_KEY
+from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 from tests.simulation.old_disks import OldDisks
 from tests.simulation.test_old_disks import find_leader, find_refusal
 from tests.simulation.test_sequences import run_until
@@ -23,8 +23,8 @@ class ScenarioEndedError(Exception):
     """Skips the final check that rounds resume, which expects the original roster and the latest round."""
 
 
-def create_disks():
-    simulation = Simulation(0, hospital_count=HOSPITAL_COUNT, aggregator_node_count=0)
+def create_disks(hospital_count=HOSPITAL_COUNT):
+    simulation = Simulation(0, hospital_count=hospital_count, aggregator_node_count=0)
     assert simulation.policy == Policy(simulation.policy.collusion_threshold, MIN_PARTICIPANTS)
     return OldDisks(simulation)
 
@@ -48,17 +48,37 @@ def require_wait(disks):
         assert f"waiting for {QUORUM_SIZE} hospitals" in find_refusal(simulation, request)
 
 
-def remove_hospitals(simulation, machines):
-    leader = find_leader(simulation)
-    roster = leader.coordinator.replica.state.signed_roster.roster
-    removed_ids = {machine.node_id for machine in machines}
-    members = tuple(member for member in roster.hospitals if member.member_id not in removed_ids)
-    signed_roster = sign_roster(replace(roster, version=roster.version + 1, hospitals=members), Signer(AUTHORITY_KEY))
+def get_roster(simulation):
+    return find_leader(simulation).coordinator.replica.state.signed_roster.roster
+
+
+def change_roster(simulation, **fields):
+    leader, roster = find_leader(simulation), get_roster(simulation)
+    signed_roster = sign_roster(replace(roster, version=roster.version + 1, **fields), Signer(AUTHORITY_KEY))
     leader.process.start(leader.handle_operator_request(ChangeRoster(signed_roster)), may_return=True)
     run_until(simulation, lambda: leader.coordinator.replica.state.signed_roster == signed_roster)
+    return signed_roster
+
+
+def remove_hospitals(simulation, machines):
+    removed_ids = {machine.node_id for machine in machines}
+    members = tuple(member for member in get_roster(simulation).hospitals if member.member_id not in removed_ids)
+    change_roster(simulation, hospitals=members)
     for machine in machines:
         machine.stop()
         simulation.hospitals.remove(machine)
+
+
+def enrol_hospital(simulation):
+    roster, key_service = get_roster(simulation), simulation.key_service
+    machine = HospitalMachine(simulation, new_id := roster.next_hospital_id)
+    links = [(key, new_id) for key in range(new_id)]
+    key_service.rates |= dict.fromkeys(links, max(key_service.rates.values()))
+    key_service.cursors |= dict.fromkeys(links, simulation.timeline.now)
+    members = (*roster.hospitals, Member(new_id, machine.name, machine.name.encode()))
+    machine.bundled_roster = change_roster(simulation, hospitals=members, next_hospital_id=new_id + 1)
+    simulation.hospitals.append(machine)
+    machine.start()
 
 
 def restore_snapshots(disks):
@@ -181,3 +201,74 @@ def test_remaining_hospitals_do_not_verify_snapshots_after_the_removal_of_a_whol
 
     with pytest.raises(ScenarioEndedError):
         create_disks().run(run_faults)
+
+
+def run_with_enrolment(run_faults):
+    """`run_faults` gets the absent hospitals. They would verify a log from before two others were enrolled."""
+
+    def enrol_and_run(disks):
+        simulation = disks.simulation
+        absent = simulation.hospitals[:3]
+        for machine in absent:
+            machine.stop()
+        disks.wait(15)
+        saved_count = count_saved_rounds(simulation)
+        for _ in range(2):
+            enrol_hospital(simulation)
+        disks.wait(40)
+        assert count_saved_rounds(simulation) == saved_count
+        run_faults(disks, absent)
+        raise ScenarioEndedError
+
+    with pytest.raises(ScenarioEndedError):
+        create_disks(12).run(enrol_and_run)
+
+
+def wait_for_rounds(simulation):
+    saved_count = count_saved_rounds(simulation)
+    run_until(simulation, lambda: count_saved_rounds(simulation) > saved_count + 1, 120)
+
+
+def replace_leader(disks):
+    (leader := find_leader(disks.simulation)).stop()
+    disks.wait(8)
+    disks.start_machines([leader], 8)
+
+
+@pytest.mark.parametrize("remedy", ["hospital", "operator", "removal"])
+def test_first_round_after_an_enrolment_awaits_a_round_of_earlier_hospitals(remedy):
+    def run_faults(disks, absent):
+        simulation = disks.simulation
+        replace_leader(disks)
+        leader = find_leader(simulation)
+        assert "10 hospitals from before the enrolment of hospital-12" in leader.term.leader.storage_problem
+        if remedy == "hospital":
+            absent[0].start()
+        elif remedy == "operator":
+            assert not find_refusal(simulation, AcceptLog(leader.replica_machine.view.own.generation_number))
+        else:
+            remove_hospitals(simulation, absent)
+        wait_for_rounds(simulation)
+
+        # Later rounds await nobody.
+        absent[0].stop()
+        replace_leader(disks)
+        wait_for_rounds(simulation)
+
+    run_with_enrolment(run_faults)
+
+
+@pytest.mark.parametrize("replaced_count", [0, 3])
+def test_enrolment_beside_running_hospitals_needs_no_operator(replaced_count):
+    def run_faults(disks):
+        simulation = disks.simulation
+        for machine in (replaced := simulation.hospitals[:replaced_count]):
+            machine.stop()
+        for _ in range(3):
+            enrol_hospital(simulation)
+        remove_hospitals(simulation, replaced)
+        wait_for_rounds(simulation)
+        raise ScenarioEndedError
+
+    with pytest.raises(ScenarioEndedError):
+        create_disks(12).run(run_faults)

@@ -155,11 +155,12 @@ def _accept_log(directory: Path, statuses: "ReplicaStatuses", is_confirmed: bool
         raise PadsumError(
             "nothing was changed: --accept-log ends only a leader's wait for hospitals to compare its log"
         )
-    print(
-        f"The log ends with entry {leader.commit_index}. Accept it only if you know that no majority of the "
-        "coordinators has started from a snapshot, a backup or an empty disk. Otherwise jobs repeat rounds, and stop "
-        "when a hospital or a disk with the later ones returns."
-    )
+    if leader.unverified_reason:
+        print(
+            f"The log ends with entry {leader.commit_index}. Accept it only if you know that no majority of the "
+            "coordinators has started from a snapshot, a backup or an empty disk. Otherwise jobs repeat rounds, and "
+            "stop when a hospital or a disk with the later ones returns."
+        )
     if not is_confirmed:
         typer.confirm("Continue from this log?", abort=True)
     call_coordinators(directory, lambda client: client.call_leader(AcceptLog(leader.generation), type(None)))
@@ -186,8 +187,11 @@ def recover_log(
     from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
-    if (problem := describe_recovery_cause(statuses)) is None:
-        if find_leader_status(statuses) is None:
+    leader, problem = find_leader_status(statuses), describe_recovery_cause(statuses)
+    if accepts_log and leader is not None:
+        problem = problem or leader.enrolment_wait
+    if problem is None:
+        if leader is None:
             print("The leader did not answer, but a majority of the coordinators follows it. Nothing was changed.")
         else:
             print("The coordinators have a leader and a complete log. Nothing was changed.")

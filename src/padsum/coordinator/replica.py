@@ -14,6 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.endpoints import build_coordinator_list
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
+from padsum.coordinator.enrolments import EnrolmentCheck
 from padsum.coordinator.lineage import build_lineage
 from padsum.coordinator.local_log import LocalLogReader
 from padsum.coordinator.requests import LogSummary
@@ -65,9 +66,13 @@ class RoundLeadership:
         witnesses: Witnesses,
         create_entry: Callable[[Body, int, LogState], Entry],
         get_witness_wait: Callable[[], str | None],
+        get_enrolment_wait: Callable[[], str | None],
     ) -> None:
-        """`get_witness_wait` returns why no round may be opened or saved before further hospitals have answered."""
-        self._get_witness_wait = get_witness_wait
+        """`get_witness_wait` returns why no round may be opened or saved before further hospitals have answered.
+
+        `get_enrolment_wait` returns why none may be opened before further hospitals have the roster.
+        """
+        self._get_witness_wait, self._get_enrolment_wait = get_witness_wait, get_enrolment_wait
         self.term = leadership.term
         self.run_in_term, self.wait_until_stored = leadership.run_in_term, leadership.wait_until_stored
         self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
@@ -87,7 +92,8 @@ class RoundLeadership:
 
     def get_storage_problem(self) -> str:
         """Return why an entry with blobs would be refused now, or an empty string."""
-        return self.conflict or self._leadership.find_storage_problem(has_blobs=True) or self._get_witness_wait() or ""
+        problem = self.conflict or self._leadership.find_storage_problem(has_blobs=True)
+        return problem or self._get_witness_wait() or self._get_enrolment_wait() or ""
 
     async def commit(self, body: Body, blobs: Iterable[bytes] = ()) -> Entry:
         entry = await self.append_entry(body, blobs)
@@ -141,6 +147,7 @@ class RoundReplica(Replica[Entry, LogState]):
         self.remaining_log = LocalLogReader(self, self._store)
         self._witnesses = Witnesses(config, self._store, self._reader, self._is_unstored, lambda: self.get_roster())
         self._staleness = StalenessCheck(self._witnesses)
+        self._enrolments = EnrolmentCheck(config.policy.min_participants, self._store, self._reader, self._witnesses)
         self.min_client_count = config.policy.min_participants
         self.memory = SchedulerStateReplicator(self._peers)
         # Why this coordinator cannot rebuild the current model.
@@ -170,6 +177,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(self._drain_rounds())
                 tasks.create_task(self._compare_witnesses())
                 tasks.create_task(self._load_work_rosters())
+                tasks.create_task(self._load_earlier_rosters())
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
@@ -245,10 +253,15 @@ class RoundReplica(Replica[Entry, LogState]):
         reason = self.get_unverified_reason() if self._witnesses.exceeds_round_size else None
         return reason if reason and any(job.is_running for job in self.state.jobs.values()) else None
 
+    def _get_enrolment_wait(self) -> str | None:
+        reason = None if self._leadership is None else self._enrolments.describe_wait()
+        return reason if reason and any(job.is_running for job in self.state.jobs.values()) else None
+
     async def _accept_log(self, generation: int) -> None:
         await self.get_round_leadership().confirm()
         if generation != self._machine.view.own.generation_number:
             raise ReplicationError(f"the coordinators have left generation={generation}; run the command again")
+        self._enrolments.accept_roster()
         if self.get_unverified_reason():
             logger.warning("an operator has accepted the unverified log of generation=%d", generation)
             self._staleness.accept_log()
@@ -262,6 +275,7 @@ class RoundReplica(Replica[Entry, LogState]):
         return replace(
             super().get_status(),
             unverified_reason=self.get_unverified_reason(),
+            enrolment_wait=self._get_enrolment_wait(),
             awaited_hospital_count=0 if self._leadership is None else self._count_awaited_witnesses(),
         )
 
@@ -395,7 +409,11 @@ class RoundReplica(Replica[Entry, LogState]):
     def get_round_leadership(self) -> RoundLeadership:
         if self._term is None or self._term.is_lost:
             self._term = RoundLeadership(
-                self._get_leadership(), self._witnesses, self._create_entry, self._get_witness_wait
+                self._get_leadership(),
+                self._witnesses,
+                self._create_entry,
+                self._get_witness_wait,
+                self._get_enrolment_wait,
             )
         return self._term
 
@@ -463,6 +481,14 @@ class RoundReplica(Replica[Entry, LogState]):
             with contextlib.suppress(ReplicationError):
                 await self._witnesses.load_work_roster()
             await asyncio.sleep(WITNESS_INTERVAL_S)
+
+    async def _load_earlier_rosters(self) -> None:
+        while True:
+            await self._polled.wait_until(lambda: self._leadership is not None and self._enrolments.needs_load)
+            try:
+                await self._enrolments.load_earlier_roster()
+            except ReplicationError:
+                await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _drain_rounds(self) -> None:
         """A handover waits for the active rounds, because a change of leader costs an open round its key."""

@@ -57,9 +57,13 @@ class Witnesses:
     def observe_roster_version(self, hospital_id: int, version: int) -> None:
         self._roster_versions[hospital_id] = version
 
+    def count_informed_hospitals(self, hospital_ids: Iterable[int], version: int) -> int:
+        """Return how many of `hospital_ids` have reported this roster version or a later one."""
+        return sum(self._roster_versions.get(key, 0) >= version for key in hospital_ids)
+
     def count_awaited_hospitals(self, roster: Roster) -> int:
         """Return how many more must report `roster`, so that the others are too few for an earlier log's recovery."""
-        outdated_count = sum(self._roster_versions.get(key, 0) < roster.version for key in roster.hospital_ids)
+        outdated_count = len(roster.hospital_ids) - self.count_informed_hospitals(roster.hospital_ids, roster.version)
         return max(outdated_count - self._min_recovery_count + 1, 0)
 
     async def find_unknown_entries(self) -> tuple[Entry, ...]:

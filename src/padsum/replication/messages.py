@@ -415,6 +415,8 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     is_forcing: bool = False
     # Set while the log may be an old one, although nothing contradicts it.
     unverified_reason: str | None = None
+    # From a leader: why no round opens before further hospitals have the roster of an enrolment.
+    enrolment_wait: str | None = None
     # Set in the reply to an operator.
     wall_time: float | None = None
     roster_version: int = 0
