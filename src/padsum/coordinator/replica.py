@@ -14,6 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.endpoints import build_coordinator_list
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
+from padsum.coordinator.discarded_blobs import watch_discarded_entries
 from padsum.coordinator.enrolments import EnrolmentCheck
 from padsum.coordinator.lineage import build_lineage
 from padsum.coordinator.local_log import LocalLogReader
@@ -178,6 +179,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(self._compare_witnesses())
                 tasks.create_task(self._load_work_rosters())
                 tasks.create_task(self._load_earlier_rosters())
+                tasks.create_task(watch_discarded_entries(self._store, self._polled))
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()

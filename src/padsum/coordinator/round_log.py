@@ -58,11 +58,6 @@ class RoundLogFormat:
         """The jobs of releases up to 0.4.0 are one series. An absent coordinator may have a discarded job's model."""
         return isinstance(body := entry.body, log.JobChanged) and (body.is_new_job or not body.model_digest)
 
-    def is_series_discarded(self, entry: Entry) -> bool:
-        """Other jobs share the series of a job of a release up to 0.4.0."""
-        body = entry.body
-        return isinstance(body, log.JobChanged) and not body.model_digest and body.job_id != UNNAMED_JOB_ID
-
     def get_active_entries(self, state: LogState) -> Sequence[Entry]:
         return state.closed_entries
 

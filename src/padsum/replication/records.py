@@ -71,9 +71,6 @@ class LogFormat(Protocol[EntryT, StateT]):
     def follows_final_result(self, entry: EntryT) -> bool:
         """Return whether the result before this checkpoint is final. It stays until a permanent blob holds it."""
 
-    def is_series_discarded(self, entry: EntryT) -> bool:
-        """Return whether `entry` records that an operator has accepted the loss of all results of its series."""
-
     def get_active_entries(self, state: StateT) -> Sequence[EntryT]: ...
 
     def get_excluded_ids(self, entry: EntryT) -> tuple[int, ...] | None:

@@ -55,7 +55,6 @@ async def iterate_verified_blobs(store: AnyStore, first_index: int) -> AsyncIter
     if await store.run_read(partial(verify_files, last_index, last_hash, last_index < store.head_state.index)):
         store.has_wrong_header = True
     async for entry in store.iterate_entries(first_index, last_index + 1):
-        store.record_discard(entry)
         for digest in store.get_needed_digests(entry):
             with contextlib.suppress(DiskReadError):
                 if (size_bytes := await store.verify_blob(entry, digest)) is not None:

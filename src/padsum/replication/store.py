@@ -132,8 +132,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
-        # By series, the entry that has discarded it, once that is written or scrubbed. Its blobs are still repaired.
-        self.discard_indexes: dict[str, int] = {}
+        # The entries of `damaged_blobs` whose loss an operator has accepted. A peer may still repair their blobs.
+        self.discarded_hashes: set[bytes] = set()
         # The state in a segment's header differs from the result of the previous segment.
         self.has_wrong_header = False
         # The files whose last read has failed, until the scrubber reads or replaces them. Their content is unknown.
@@ -186,9 +186,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
     @property
     def damaged_file_count(self) -> int:
         """A replica that catches up, or whose disk is full, lacks the transient blobs that its peers have deleted."""
-        log_format = self.log_format
         return len(self.damaged_segments) + sum(
-            not (log_format.is_transient(entry) or log_format.get_series_id(entry) in self.discard_indexes)
+            not (self.log_format.is_transient(entry) or entry.entry_hash in self.discarded_hashes)
             for entry in self.damaged_blobs.values()
         )
 
@@ -261,10 +260,6 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     def list_blob_digests(self, records: Sequence[LogRecord[EntryT]]) -> tuple[bytes, ...]:
         return tuple(digest for record in records for digest in self.log_format.get_blob_digests(record.entry))
-
-    def record_discard(self, entry: EntryT) -> None:
-        if self.log_format.is_series_discarded(entry):
-            self.discard_indexes[self.log_format.get_series_id(entry)] = entry.index
 
     def is_cached(self, first_index: int) -> bool:
         """Return whether `read_records` needs no disk from `first_index` on."""
@@ -517,7 +512,6 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if index < max([self.state.index, *self.released_indexes.values()]):
             await self.reset_pruning()
         self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
-        self.discard_indexes = {key: item for key, item in self.discard_indexes.items() if item <= index}
         if index < self.state.index:
             records = {record.entry.index: record for record in await self.read_records(index, 1)}
             self.snapshots, self._records = [await self._read_snapshot(index)], records
@@ -701,8 +695,6 @@ class ReplicaStore(Generic[EntryT, StateT]):
             if is_written:
                 self.snapshots += snapshots[1:]
                 self._records |= {record.entry.index: record for record in records}
-                for record in records:
-                    self.record_discard(record.entry)
 
     async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
         def write_verified() -> None:
