@@ -4,8 +4,8 @@
 
 **Cause.** Only a prune ends the need for a blob, and `recover --discard-job` is none.
 
-**Fix.** A replica no longer counts the blobs of a discarded job as damaged files. It still takes them from a peer that returns. Committing a prune instead would have deleted the job's intact aggregates.
+**Fix.** A replica no longer counts as damaged the blobs after the model, if any, with which a forced recovery has ended their job. While it lacks a blob from before a recovery, it reads the log from there to find them. It still takes them from a peer that returns. Committing a prune instead would have deleted the job's intact aggregates.
 
-**Not covered.** The files of a job of 0.4.0 or earlier, or of one that has only returned to an earlier model, count until a prune.
+**First attempt.** It noted discarded jobs by their ID. That missed a job of 0.4.0 or earlier, which has none, and one that had only returned to an earlier model.
 
 **Test.** `tests/coordinator/test_discarded_job.py`.

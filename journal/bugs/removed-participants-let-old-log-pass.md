@@ -9,7 +9,7 @@ The other 12 verified the old log, and the stopped job resumed on it. The same h
 even if the coordinator had seen a later one, and counted no removal in a log without work.
 
 **Fix.** The quorum has no cap, and covers the latest known roster. If it cannot be reached, the status says so and names `padsum recover --accept-log`.
-A roster that no present node has seen cannot count; [the proof](../../docs/replication-proofs.md#what-witnesses-cannot-show) says why.
+A roster that no present node has seen cannot count. That was first filed as a limit, but [rounds can wait for its witnesses](enrolment-let-old-log-pass.md).
 
 **Cost.** After the removal of `min_participants` hospitals or more, with no round or job change since, a restart of all coordinators needs `--accept-log`.
 
