@@ -18,4 +18,4 @@ It also assumed a round of only new members, where one suffices.
 
 **Cost.** An enrolment no longer restarts rounds that wait for absent hospitals, unless those are removed, or the operator runs `padsum recover --accept-log`. A change of leader before the first round forgets that command. A leader of 0.5.0 does not wait.
 
-**Tests.** `test_first_round_after_an_enrolment_awaits_a_round_of_earlier_hospitals` and `test_enrolment_beside_running_hospitals_needs_no_operator`.
+**Tests.** `test_first_round_after_an_enrolment_awaits_a_round_of_earlier_hospitals` and `test_replacement_of_absent_hospitals_needs_no_operator`.

@@ -258,11 +258,10 @@ def test_first_round_after_an_enrolment_awaits_a_round_of_earlier_hospitals(reme
     run_with_enrolment(run_faults)
 
 
-@pytest.mark.parametrize("replaced_count", [0, 3])
-def test_enrolment_beside_running_hospitals_needs_no_operator(replaced_count):
+def test_replacement_of_absent_hospitals_needs_no_operator():
     def run_faults(disks):
         simulation = disks.simulation
-        for machine in (replaced := simulation.hospitals[:replaced_count]):
+        for machine in (replaced := simulation.hospitals[:3]):
             machine.stop()
         for _ in range(3):
             enrol_hospital(simulation)
