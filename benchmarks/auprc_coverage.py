@@ -49,11 +49,9 @@ def compute_true_auprc(name: str, prevalence: float) -> float:
     return compute_true_values(logits[:, 0], labels[:, 0], NO_CALIBRATION, prevalence)["auprc"]
 
 
-def measure_report(
-    name: str, deviation: float, prevalence: float, generator: np.random.Generator, calibration: Calibration = ()
-) -> tuple[Estimate | None, float]:
-    """Return the AUPRC that a report shows, and the true one."""
-
+def draw_evaluation(
+    name: str, deviation: float, generator: np.random.Generator, calibration: Calibration = ()
+) -> FinalEvaluation:
     def draw_sum(thresholds: Values) -> FinalSum:
         sites = (draw_logits(name, PATIENT_COUNT, generator) for _ in range(HOSPITAL_COUNT))
         total = np.sum([build_final_values(*site, np.ones(PATIENT_COUNT), MAX_WEIGHT, thresholds) for site in sites], 0)
@@ -61,7 +59,14 @@ def measure_report(
         return FinalSum(1, HOSPITAL_COUNT, values, deviation, model_format=7)
 
     validation = draw_sum(get_calibration_thresholds(7)[None])
-    final = FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation, calibration)))
+    return FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation, calibration)))
+
+
+def measure_report(
+    name: str, deviation: float, prevalence: float, generator: np.random.Generator, calibration: Calibration = ()
+) -> tuple[Estimate | None, float]:
+    """Return the AUPRC that a report shows, and the true one."""
+    final = draw_evaluation(name, deviation, generator, calibration)
     (metrics,) = compute_federated_metrics(final, [prevalence], calibration)
     return metrics.estimates["auprc"] if metrics else None, compute_true_auprc(name, prevalence)
 

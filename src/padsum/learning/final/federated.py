@@ -18,7 +18,7 @@ from padsum.learning.final.metrics import (
     LabelMetrics,
     build_roc,
 )
-from padsum.learning.final.precision import draw_auprcs
+from padsum.learning.final.precision import RocPosterior
 from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
 
@@ -28,8 +28,6 @@ _MAX_WIDTH: Final = 2 * _NORMAL_QUANTILE * MAX_STANDARD_ERROR  # A wider interva
 _PSEUDO_PATIENT_COUNT: Final = 3
 _TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
 _BUMP_DEVIATION: Final = 0.2
-_RATIO_BUMP_DEVIATION: Final = 0.05
-_RATIO_WARP_DEVIATION: Final = 0.3
 _GRID: Final = np.linspace(0, 1, 10_001)
 
 
@@ -120,23 +118,21 @@ def _analyze_curves(
     margin = _TAIL_MARGIN * (edges[-1] - edges[0])
     bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
     base_curves, counts = SmoothCurves(curves, thresholds, _BUMP_DEVIATION).get_mode(), curves.effective_counts
-    smooth_curves = SmoothCurves(curves, thresholds, _RATIO_BUMP_DEVIATION, warp_deviation=_RATIO_WARP_DEVIATION)
-    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration)
+    posterior = RocPosterior(curves, thresholds)
+    analysis = LabelAnalysis(edges, bin_logits, posterior.compute_curves(), calibration)
     values = analysis.compute_linear_values(merge_thresholds(curves.shares, thresholds), prevalence)
     radii = _compute_linear_radii(analysis, curves, base_curves, thresholds, prevalence)
     intervals = {
         name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
         for name, value in _order_operating_points(values, calibration).items()
     }
-    auprcs = draw_auprcs(curves, thresholds, prevalence)
+    auprcs = posterior.draw_auprcs(prevalence)
     intervals["auprc"] = _build_interval(float(np.median(auprcs)), auprcs)
     estimates: dict[str, Estimate | None] = {
         name: Estimate(*np.clip([value, low, high], 0, 1).tolist())
         if high - low <= _get_max_width(name, prevalence)
         else None
-        for name, (value, low, high) in (
-            intervals | _estimate_ratios(analysis, smooth_curves, counts, prevalence)
-        ).items()
+        for name, (value, low, high) in (intervals | _estimate_ratios(analysis, posterior, prevalence)).items()
     }
     estimates["prevalence"] = Estimate(prevalence, prevalence, prevalence)
     if curves.auc is not None:
@@ -170,16 +166,13 @@ def _compute_linear_radii(
 
 
 def _estimate_ratios(
-    analysis: LabelAnalysis, smooth_curves: SmoothCurves, counts: Values, prevalence: float
+    analysis: LabelAnalysis, posterior: RocPosterior, prevalence: float
 ) -> dict[str, tuple[float, float, float]]:
-    """Return each ratio's value and interval, from plausible curves and the Bayesian bootstrap of their patients."""
-    generator, replicates = np.random.default_rng(0), []
-    for _ in range(REPLICATE_COUNT):
-        masses = generator.standard_gamma(np.diff(smooth_curves.draw_curves(generator)) * counts[:, None] + 1e-3)
-        replicates.append(analysis.compute_ratios(accumulate_masses(masses), prevalence))
+    """Return the value and interval of each reliability bin's share of positives."""
+    replicates = [analysis.compute_ratios(curves, prevalence) for curves in posterior.draw_curves()]
     return {
         name: _build_interval(value, np.array([item[name] for item in replicates]))
-        for name, value in analysis.compute_ratios(smooth_curves.get_mode(), prevalence).items()
+        for name, value in analysis.compute_ratios(posterior.compute_curves(), prevalence).items()
     }
 
 

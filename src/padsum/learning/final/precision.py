@@ -1,6 +1,6 @@
-"""The AUPRC from noisy curves and their AUC. See journal/bugs/auprc-missed-its-interval.md.
+"""The AUPRC and the reliability diagram, from noisy curves and their AUC (journal/bugs/auprc-missed-its-interval.md).
 
-It depends on the ROC curve alone, so the model is one of that curve: at a latent position t, the probits of the
+Both depend on the ROC curve and on positions along it, which are the model: at a latent position t, the probits of the
 negatives' and the positives' shares are t + g(t) / 2 and t - g(t) / 2, with a smooth separation g. The thresholds'
 positions are fitted too, and may jump, so neither ties nor the scale of the logits bend the curve.
 """
@@ -19,7 +19,7 @@ from padsum.learning.final.curves import (
     merge_thresholds,
 )
 from padsum.learning.final.metrics import REPLICATE_COUNT, compute_auprc
-from padsum.learning.final.smoothing import MIN_SHARE_DEVIATION, build_bumps, compute_covariance_root
+from padsum.learning.final.smoothing import MIN_SHARE_DEVIATION, build_bumps, build_curves, compute_covariance_root
 
 
 class _ShapePrior(NamedTuple):
@@ -48,14 +48,29 @@ _TIE_MEAN: Final = 0.3
 _TIE_DEVIATION: Final = 0.4
 _MIN_AUC_DEVIATION: Final = 0.001
 _MAX_ITERATION_COUNT: Final = 60
+_DERIVATIVE_STEP: Final = 1e-3
 
 
-def draw_auprcs(curves: NoisyCurves, thresholds: Values, prevalence: float) -> Values:
-    """Return plausible values, given the noise and the sampling of patients. Each prior counts by its evidence."""
-    fits, generator = [_RocFit(curves, thresholds, prior) for prior in _SHAPE_PRIORS], np.random.default_rng(0)
-    counts = np.round(special.softmax([fit.log_evidence for fit in fits]) * REPLICATE_COUNT).astype(int)
-    draws = (fit for fit, count in zip(fits, counts, strict=True) for _ in range(count))
-    return np.array([fit.draw_auprc(generator, prevalence) for fit in draws])
+class RocPosterior:
+    """Plausible curves, given the noise and the sampling of patients. Each prior counts by its evidence."""
+
+    def __init__(self, curves: NoisyCurves, thresholds: Values) -> None:
+        self._fits = [_RocFit(curves, thresholds, prior) for prior in _SHAPE_PRIORS]
+        self._weights = special.softmax([fit.log_evidence for fit in self._fits])
+        counts = np.round(self._weights * REPLICATE_COUNT).astype(int)
+        self._replicate_fits = [fit for fit, count in zip(self._fits, counts, strict=True) for _ in range(count)]
+
+    def compute_curves(self) -> Values:
+        """Return each class's share below each distinct threshold, between the end points 0 and 1."""
+        return np.asarray(np.average([fit.compute_mode() for fit in self._fits], axis=0, weights=self._weights))
+
+    def draw_auprcs(self, prevalence: float) -> Values:
+        generator = np.random.default_rng(0)
+        return np.array([fit.draw_auprc(generator, prevalence) for fit in self._replicate_fits])
+
+    def draw_curves(self) -> list[Values]:
+        generator = np.random.default_rng(0)
+        return [fit.draw_curves(generator) for fit in self._replicate_fits]
 
 
 class _RocFit:
@@ -106,12 +121,24 @@ class _RocFit:
         tie_change = compute_auprc(binned, prevalence) - compute_auprc(smooth, prevalence)
         return compute_auprc(accumulate_masses(masses), prevalence) + min(max(tie_share, 0), 1) * tie_change
 
+    def compute_mode(self) -> Values:
+        return self._build_curves(self._parameters)[1]
+
+    def draw_curves(self, generator: np.random.Generator) -> Values:
+        """The draw is linear in the probits, since the errors of the steps cancel only to first order."""
+        errors = self._covariance_root @ generator.standard_normal(len(self._parameters))
+        probits, moved = (self._compute_probits(self._parameters + step * errors)[1] for step in (0, _DERIVATIVE_STEP))
+        curves = build_curves(probits + (moved - probits) / _DERIVATIVE_STEP)
+        return accumulate_masses(generator.standard_gamma(np.diff(curves) * self._patient_counts[:, None] + 1e-3))
+
     def _build_curves(self, parameters: Values) -> tuple[Values, Values, float]:
         """Return the curves at _POSITIONS and at the thresholds, and the extent of ties."""
-        shape, (ties, offset), steps = np.split(parameters[:-1], [_SHAPE_COUNT, _SHAPE_COUNT + 2])
+        smooth, binned = map(build_curves, self._compute_probits(parameters))
+        return smooth, binned, _TIE_MEAN + _TIE_DEVIATION * float(parameters[_SHAPE_COUNT])
+
+    def _compute_probits(self, parameters: Values) -> tuple[Values, Values]:
+        shape, (_, offset), steps = np.split(parameters[:-1], [_SHAPE_COUNT, _SHAPE_COUNT + 2])
         probits = np.sort(_POSITIONS + np.outer([0.5, -0.5], _SEPARATION_MEAN + shape @ self._shape_basis))
         positions = np.append(0, np.cumsum(self._steps * np.exp(steps @ self._step_basis)))
         positions += _OFFSET_DEVIATION * offset - positions[self._median_index - 1 : self._median_index + 1].mean()
-        edge_probits = np.array([np.interp(positions, _POSITIONS, row) for row in probits])
-        smooth, binned = (np.column_stack([[0, 0], special.ndtr(item), [1, 1]]) for item in (probits, edge_probits))
-        return smooth, binned, _TIE_MEAN + _TIE_DEVIATION * float(ties)
+        return probits, np.array([np.interp(positions, _POSITIONS, row) for row in probits])

@@ -1,10 +1,9 @@
-"""Smooth monotone curves for the ROC plot and the reliability diagram.
+"""Smooth monotone curves for the ROC plot, and for the bootstrap of the linear metrics.
 
 See journal/decisions/balanced-statistics.md.
 
 Isotonic regression would turn noise in the negatives' flat tail into false positives. Here the probit of each curve is
-a line plus small bumps, with a normal prior on the coefficients and Laplace's approximation of their posterior.
-A monotone map of the scores changes no ROC curve, but bends both lines alike. A warp of the positions allows for that.
+a line plus small bumps, with a normal prior on the coefficients.
 """
 
 from typing import Final
@@ -17,15 +16,12 @@ from padsum.learning.final.curves import NoisyCurves, Values, compute_auc
 # The bumps' centers and width are in standard deviations of the thresholds.
 _BUMP_CENTERS: Final = np.linspace(-2, 2, 11)
 _BUMP_WIDTH: Final = 0.4
-_WARP_CENTERS: Final = np.linspace(-2, 2, 5)
-_WARP_WIDTH: Final = 0.8
 # Of the intercept, the logarithm of the slope and each bump's height.
 _PRIOR_MEANS: Final = np.array([0, 0.7] + [0] * len(_BUMP_CENTERS))
 _LINE_DEVIATIONS: Final = (3, 0.7)
 MIN_SHARE_DEVIATION: Final = 0.003
 # Holds a given AUC to the three digits that a report prints.
 _AUC_DEVIATION: Final = 0.0003
-_DERIVATIVE_STEP: Final = 1e-3
 
 
 class SmoothCurves:
@@ -35,18 +31,12 @@ class SmoothCurves:
     """
 
     def __init__(
-        self,
-        curves: NoisyCurves,
-        thresholds: Values,
-        bump_deviation: float,
-        auc: float | None = None,
-        warp_deviation: float = 0.0,
+        self, curves: NoisyCurves, thresholds: Values, bump_deviation: float, auc: float | None = None
     ) -> None:
         self._prior_deviations = np.array([*_LINE_DEVIATIONS] + [bump_deviation] * len(_BUMP_CENTERS))
         edges, edge_indices = np.unique(thresholds, return_inverse=True)
         self._positions = (edges - edges.mean()) / edges.std()
         self._bumps = build_bumps(self._positions, _BUMP_CENTERS, _BUMP_WIDTH)
-        self._warps = warp_deviation * build_bumps(self._positions, _WARP_CENTERS, _WARP_WIDTH)
         deviations = np.hypot(curves.share_deviations, MIN_SHARE_DEVIATION)[:, None]
 
         def compute_residuals(parameters: Values) -> Values:
@@ -55,28 +45,19 @@ class SmoothCurves:
             residuals = np.append((shares - curves.shares) / deviations, parameters)
             if auc is None:
                 return residuals
-            fitted_auc = compute_auc(_build_curves(self._compute_probits(parameters)))
+            fitted_auc = compute_auc(build_curves(self._compute_probits(parameters)))
             return np.append(residuals, (fitted_auc - auc) / _AUC_DEVIATION)
 
-        fit = optimize.least_squares(compute_residuals, np.zeros(2 * len(_PRIOR_MEANS) + len(_WARP_CENTERS) + 1))
-        self._parameters, self._probits = fit.x, self._compute_probits(fit.x)
-        self._covariance_root = compute_covariance_root(fit.jac)
+        fit = optimize.least_squares(compute_residuals, np.zeros(2 * len(_PRIOR_MEANS) + 1))
+        self._probits = self._compute_probits(fit.x)
 
     def get_mode(self) -> Values:
-        return _build_curves(self._probits)
-
-    def draw_curves(self, generator: np.random.Generator) -> Values:
-        """The draw is linear in the probits, since the errors of a slope and of the warp cancel only to first order."""
-        errors = self._covariance_root @ generator.standard_normal(len(self._parameters))
-        changes = self._compute_probits(self._parameters + _DERIVATIVE_STEP * errors) - self._probits
-        return _build_curves(self._probits + changes / _DERIVATIVE_STEP)
+        return build_curves(self._probits)
 
     def _compute_probits(self, parameters: Values) -> Values:
-        """`parameters` are in deviations of their priors: both classes', the warp's, and the summed weight's error."""
-        class_parameters, warp_parameters = np.split(parameters[:-1], [2 * len(_PRIOR_MEANS)])
-        rows = _PRIOR_MEANS + self._prior_deviations * class_parameters.reshape(2, -1)
-        positions = self._positions + warp_parameters @ self._warps
-        return np.asarray(rows[:, :1] + np.exp(rows[:, 1:2]) * positions + rows[:, 2:] @ self._bumps)
+        """`parameters` are in deviations of their priors: both classes', and the summed weight's error."""
+        rows = _PRIOR_MEANS + self._prior_deviations * parameters[:-1].reshape(2, -1)
+        return np.asarray(rows[:, :1] + np.exp(rows[:, 1:2]) * self._positions + rows[:, 2:] @ self._bumps)
 
 
 def build_bumps(positions: Values, centers: Values, width: float) -> Values:
@@ -89,5 +70,5 @@ def compute_covariance_root(jacobian: Values) -> Values:
     return np.asarray(np.linalg.inv(triangle * np.sign(np.diag(triangle))[:, None])[::-1, ::-1], np.float64)
 
 
-def _build_curves(probits: Values) -> Values:
+def build_curves(probits: Values) -> Values:
     return np.column_stack([np.zeros(2), np.sort(special.ndtr(probits)), np.ones(2)])
