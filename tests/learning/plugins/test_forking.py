@@ -59,6 +59,19 @@ class SeededClient(NumPyClient):
     def fit(self, arrays, config):
         return [np.array([self.split_value, random.random(), 0, 0])], 1, {}
 """
+GENERATOR_CLIENT_STATEMENT = """
+generators = np.random.default_rng(), np.random.default_rng(), np.random.RandomState(), np.random.default_rng(42)
+
+class GeneratorClient(NumPyClient):
+    def __init__(self, context):
+        pass
+
+    def get_parameters(self, config):
+        return [np.zeros(4)]
+
+    def fit(self, arrays, config):
+        return [np.array([generator.random() for generator in generators])], 1, {}
+"""
 EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 
 
@@ -105,6 +118,13 @@ def test_python_generator_keeps_its_seed_until_fit(open_trainer):
     trainer = open_trainer(SEEDED_CLIENT_STATEMENT, "SeededClient")
     first, second = train_round(trainer, 1), train_round(trainer, 2)
     assert first[0] == second[0] == np.float32(random.Random(42).random()) and first[1] != second[1]
+
+
+def test_only_seeded_generators_of_the_import_repeat_their_numbers(open_trainer):
+    trainer = open_trainer(GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    assert len({*first[:3], *second[:3]}) == 6
+    assert first[3] == second[3] == np.float32(np.random.default_rng(42).random())
 
 
 @pytest.mark.parametrize("is_suspended", [False, True], ids=["import", "awaited approval"])

@@ -7,11 +7,15 @@ import random
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 
 import numpy as np
 import psutil
 
 from padsum.learning.trainer import TrainerError
+
+# NumPy takes 128 bits from the operating system for a generator without a seed.
+_MIN_SYSTEM_ENTROPY = 2**96
 
 
 def preload_libraries() -> None:
@@ -30,6 +34,7 @@ def is_fork_safe() -> bool:
 def run_forked(compute: Callable[[], bytes]) -> bytes:
     """Return the result of `compute` in a child process. Raise TrainerError if that ends without one."""
     random_state = random.getstate()
+    _find_unseeded_generators()  # The child freezes its objects, and would find none.
     # Unlike a pipe, a file needs no end-of-file, which the descendants of a crashed child would withhold.
     with open(os.memfd_create("result"), "w+b") as file:
 
@@ -55,6 +60,20 @@ def seed_global_generators(seed: int) -> None:
     np.random.seed(seed)
     if torch := sys.modules.get("torch"):
         torch.manual_seed(seed)
+    for generator in _find_unseeded_generators():
+        generator.state = type(generator)().state
+
+
+@cache
+def _find_unseeded_generators() -> list[np.random.BitGenerator]:
+    """Return the NumPy generators that imports have created without a seed. In Flower, no two calls share draws."""
+    # Unlike `isinstance`, `type` runs no code of a proxy or a lazy module.
+    generators = (item for item in gc.get_objects() if issubclass(type(item), np.random.BitGenerator))
+    return [
+        item
+        for item in generators
+        if isinstance(entropy := getattr(item.seed_seq, "entropy", None), int) and entropy >= _MIN_SYSTEM_ENTROPY
+    ]
 
 
 def _run_child(function: Callable[[], None]) -> int:

@@ -1,0 +1,12 @@
+# A Flower client drew the same batch in every round
+
+**Found by** an independent check of the connectors, by a model. A client with `generator = np.random.default_rng()` in its module had one batch in four rounds.
+
+**Cause.** Each fork inherits the generator's state, and only the global generators got a new seed.
+
+**Fix.** The worker looks once for NumPy generators whose seed is from the operating system, which shows in its size. Each fork gives them new entropy before `fit`.
+A generator with the client's own seed repeats, as it does where Flower imports the client for each message.
+
+**What remains.** A `random.Random()` does not record whether it had a seed, and a fixed seed of 96 bits or more counts as none. The manual names the first.
+
+**Test.** `test_only_seeded_generators_of_the_import_repeat_their_numbers`.
