@@ -422,3 +422,21 @@ def test_error_names_a_recurrent_layer(layer_type):
     layers = nn.Unflatten(1, (2, 4)), layer_type(4, 8, batch_first=True), FunctionLayer(lambda pair: pair[0][:, -1])
     with pytest.raises(TrainerError, match=rf"recurrent layer head\.2 \({layer_type.__name__}\)"):
         ModuleTrainer(lambda _: build_perceptron(*layers), CONTEXT)
+
+
+@pytest.mark.parametrize(("source", "expected_scale"), [("default", 0.15), ("state_dict", 1), ("data", 1)])
+def test_only_default_weights_of_a_linear_head_are_scaled_down(source, expected_scale):
+    heads, trained_weights = [], torch.full((3, FEATURE_COUNT), 0.01)
+
+    def create_model(_):
+        head = nn.Linear(FEATURE_COUNT, 3)
+        if source == "state_dict":
+            head.load_state_dict({"weight": trained_weights}, strict=False)
+        elif source == "data":
+            head.weight.data = trained_weights.clone()
+        heads.append((head, head.weight.detach().clone()))
+        return head
+
+    ModuleTrainer(create_model, CONTEXT)
+    ((head, given_weights),) = heads
+    assert torch.allclose(head.weight, given_weights * expected_scale)

@@ -1,11 +1,12 @@
 """A user's modules as one network, and the scale of each trained tensor in the job's flat parameters."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Final
+from unittest import mock
 
 import torch
 from torch import Tensor, nn
@@ -87,10 +88,12 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
             for layer, is_training in modes.items():
                 layer.training = is_training
 
-    def shrink_linear_head(self) -> None:
+    def shrink_linear_head(self, default_weights: Collection[Tensor]) -> None:
         """Scale down a linear head that has PyTorch's default weights: a private job is too short to unlearn them."""
         head = self.head
-        if type(head) is nn.Linear and head.weight.requires_grad and head.weight.abs().max() <= head.in_features**-0.5:
+        if type(head) is not nn.Linear or not head.weight.requires_grad:
+            return
+        if any(torch.equal(head.weight, item.to(head.weight)) for item in default_weights):
             head.weight.data *= _LINEAR_HEAD_SHRINKAGE
 
     def build_layouts(self, label_count: int) -> tuple[TensorLayout, ...]:
@@ -117,6 +120,21 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         signs = torch.randn(logits.shape, generator=generator).sign()
         (gradient,) = torch.autograd.grad(logits, tensor, signs, materialize_grads=True)
         return float(gradient.norm()) / math.sqrt(logits.numel())
+
+
+@contextmanager
+def record_default_weights(label_count: int) -> Iterator[list[Tensor]]:
+    """Copy the random weights of each new linear layer that could be a head. Trained ones can have the same range."""
+    weights: list[Tensor] = []
+    reset_parameters = nn.Linear.reset_parameters
+
+    def reset_and_record(layer: nn.Linear) -> None:
+        reset_parameters(layer)
+        if layer.out_features == label_count and layer.weight.is_cpu:
+            weights.append(layer.weight.detach().clone())
+
+    with mock.patch.object(nn.Linear, "reset_parameters", reset_and_record):
+        yield weights
 
 
 def _is_frozen(layer: nn.Module) -> bool:

@@ -41,7 +41,7 @@ from padsum.learning.pytorch.fingerprint import (
 )
 from padsum.learning.pytorch.gradients import SUMMED_WEIGHT_NAME, GradientClipper, Tensors
 from padsum.learning.pytorch.graphs import BatchGraphs, load_for_inference
-from padsum.learning.pytorch.network import Network, TorchModel
+from padsum.learning.pytorch.network import Network, TorchModel, record_default_weights
 from padsum.learning.trainer import (
     ClipSettings,
     FloatArray,
@@ -85,14 +85,15 @@ class ModuleTrainer:
 
     def __init__(self, create_model: Callable[[TrainerContext], Any], context: TrainerContext) -> None:
         torch.manual_seed(0)  # Random frozen tensors must be equal at every site.
-        model = create_model(context)
+        with record_default_weights(len(context.label_names)) as default_weights:
+            model = create_model(context)
         torch.manual_seed(secrets.randbits(63))
         model = model if isinstance(model, TorchModel) else TorchModel(model)
         tensors = list_tensors(model.head, model.encoder)  # A call may add attributes.
         self._network = network = Network(model, context.feature_count)
         self._label_count = len(context.label_names)
         check_normalization_layers(network)
-        network.shrink_linear_head()
+        network.shrink_linear_head(default_weights)
         row_shape = (1, model.image_size, model.image_size) if model.image_size else (context.feature_count,)
         self._probe = torch.rand(_PROBE_ROW_COUNT, *row_shape, generator=torch.Generator().manual_seed(0))
         try:
