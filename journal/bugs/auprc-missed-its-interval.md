@@ -20,7 +20,7 @@ These are made-up scores of 40 hospitals from 14 distributions, of which `benchm
 | 14 labels, 0.1 | One shown, which missed | 0.2, 1.00, 0.34 |
 
 **What failed.** The plain quantiles of the draws were a fifth narrower, but covered only 0.81 in the last row: Laplace's approximation misses the skew at a high AUC. The longer side now counts for both.
-The priors were chosen with these distributions in view. Whole jobs were not measured again, nor the reliability diagram, which keeps the earlier fit.
+The priors were chosen with these distributions in view. [A later check](../decisions/check-of-figures-and-continuations.md) measured whole jobs, and gave the reliability diagram this fit too.
 
 **Cost.** A report takes about 0.5 s per label instead of 0.25 s, on a loaded machine.
 
