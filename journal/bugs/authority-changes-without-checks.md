@@ -15,6 +15,7 @@ was not valid yet. So an authority's certificate is now valid from 20 years befo
 An independent test, by a model, then ran that renewal as a command, which exited with 2: it first installed the rotation's future certificates in the bundles beside the authority.
 It now leaves such a bundle to the next roster. One that has installed them under the wrong clock gets the renewal at once, since its operator cannot connect without it.
 
-A clock that is behind by more than the certificates' lifetime is refused only by the comparison.
+The same test set the clock back by 400 days, and `member publish` stopped all rounds: etcd trusted only the new authority, whose certificates had expired and were not installed.
+A node with a valid certificate now treats those like future ones. A clock that is 20 years behind also makes the authority's own certificate expire, which no renewal corrects; that was not tried.
 
 **Test.** `tests/operations/test_succession_checks.py`.

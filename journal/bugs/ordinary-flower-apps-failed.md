@@ -10,6 +10,9 @@
 | `--set trainer_options.model.depth=5` was refused with "expected a table" | Nothing flattened the table, as Flower does | It is flattened before merging and validation. A quoted key is one part, and the error names the permitted types |
 
 Running once at the start was not enough. A hospital must run the `ServerApp` in each forked call, and those of a rehearsal share a directory, so two runs fall into one second.
-While the `ServerApp` runs, `os.mkdir` therefore accepts an existing directory. A file that it creates exclusively still fails in a hospital's second call.
+So the first fix made `os.mkdir` accept, while the `ServerApp` runs, an existing directory. A file that it creates exclusively still fails in a hospital's second call.
+
+An independent test, by a model, showed that the permitted directories were too wide: an app that tries `run0`, `run1` and so on overwrote an earlier run's files, even in a dry run.
+Now the app first runs with the real `mkdir`, and again with the permissive one only if it fails with `FileExistsError`. So an app with a fixed directory still writes into an existing one.
 
 **Tests.** `tests/learning/plugins/test_flower_server.py`, and `test_nested_trainer_option_overrides_a_nested_one`.

@@ -49,9 +49,9 @@ def read_etcd_certificates(config):
     return read_certificate(credentials.certificate_path), read_certificate(credentials.authority_path)
 
 
-@pytest.mark.parametrize("is_renewed", [False, True])
-def test_etcd_keeps_its_certificate_until_that_of_a_rotation_is_valid(office, is_renewed):
-    with shift_clock(certificates, 2):
+@pytest.mark.parametrize(("offset_days", "is_renewed"), [(2, False), (2, True), (-400, True)])
+def test_etcd_keeps_its_certificate_until_that_of_a_rotation_is_valid(office, offset_days, is_renewed):
+    with shift_clock(certificates, offset_days):
         signed_roster = rotate(office)
     (config := load_site(office, "coordinator-0")).data_directory.mkdir()
     installed = read_etcd_certificates(config)
@@ -67,8 +67,9 @@ def test_etcd_keeps_its_certificate_until_that_of_a_rotation_is_valid(office, is
 
 
 @pytest.mark.parametrize("is_installed", [False, True])
-def test_renewal_corrects_the_local_bundle_after_a_rotation_with_a_clock_that_was_ahead(office, is_installed):
-    with shift_clock(certificates, 2), shift_clock(trust, 2 * is_installed):
+@pytest.mark.parametrize("offset_days", [2, -400])
+def test_renewal_corrects_the_local_bundle_after_a_rotation_with_a_wrong_clock(office, offset_days, is_installed):
+    with shift_clock(certificates, offset_days), shift_clock(trust, offset_days * is_installed):
         rotate(office)
         OperatorClient(load_operator_config(office)).close()
     names = renewal.renew_certificates(authority := load_authority(office))

@@ -29,8 +29,8 @@ from padsum.transport.tls import Credentials
 logger = logging.getLogger(__name__)
 
 
-class FutureCertificateError(ConfigError):
-    """A roster's certificate for this node is not valid yet, by this machine's clock."""
+class InvalidRenewalError(ConfigError):
+    """A roster's certificate for this node is not valid yet, or is a rotation's that expired before the former one."""
 
 
 def list_credentials(config: NodeConfig) -> list[Credentials]:
@@ -76,17 +76,29 @@ def build_trust_files(config: NodeConfig, signed_roster: SignedRoster) -> dict[P
     return {path: content for path, content in files.items() if read_if_exists(path) != content}
 
 
-def has_future_certificate(config: NodeConfig) -> bool:
-    """Return whether the applied roster has a certificate for this node that is not valid yet."""
-    renewals = {} if (signed_roster := get_applied_roster()) is None else signed_roster.roster.read_renewals()
-    certificates = map(x509.load_der_x509_certificate, renewals.get(config.name, ()))
-    return any(certificate.not_valid_before_utc > datetime.now(UTC) for certificate in certificates)
+def has_invalid_renewal(config: NodeConfig) -> bool:
+    """Return whether the applied roster raises InvalidRenewalError. Only an expired renewal makes this read files."""
+    if (signed_roster := get_applied_roster()) is None:
+        return False
+    renewals = signed_roster.roster.read_renewals().get(config.name, ())
+    certificates, now = list(map(x509.load_der_x509_certificate, renewals)), datetime.now(UTC)
+    if any(certificate.not_valid_after_utc <= now for certificate in certificates):
+        try:
+            build_trust_files(config, signed_roster)
+        except (OSError, ConfigError) as error:
+            return isinstance(error, InvalidRenewalError)
+    return any(certificate.not_valid_before_utc > now for certificate in certificates)
 
 
 def _is_replacement(renewed: x509.Certificate, installed: x509.Certificate, is_outdated: bool) -> bool:
     if renewed.not_valid_before_utc > (now := datetime.now(UTC)):
-        raise FutureCertificateError(
+        raise InvalidRenewalError(
             f"the renewed certificate is valid only from {format_time(renewed.not_valid_before_utc)}: check the clock"
+        )
+    if is_outdated and renewed.not_valid_after_utc <= now < installed.not_valid_after_utc:
+        raise InvalidRenewalError(
+            f"the new authority's certificate has expired at {format_time(renewed.not_valid_after_utc)}: "
+            "check the authority's clock, and run `padsum certificate renew`"
         )
     periods = [(item.not_valid_before_utc, item.not_valid_after_utc) for item in (renewed, installed)]
     return now < renewed.not_valid_after_utc and (is_outdated or periods[0] > periods[1])
@@ -130,10 +142,10 @@ def install_trust(config: NodeConfig, signed_roster: SignedRoster) -> bool:
 def prepare_etcd_credentials(config: CoordinatorConfig) -> Credentials:
     """Return files that trust only the current authority. With a read-only bundle, they are in the data directory.
 
-    While `has_future_certificate`, return the installed files.
+    While `has_invalid_renewal`, return the installed files.
     """
     credentials, signed_roster = config.etcd_credentials, get_applied_roster()
-    if signed_roster is None or not _is_applicable(config, signed_roster) or has_future_certificate(config):
+    if signed_roster is None or not _is_applicable(config, signed_roster) or has_invalid_renewal(config):
         return credentials
     try:
         install_trust(config, signed_roster)

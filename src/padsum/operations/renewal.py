@@ -17,7 +17,7 @@ from padsum.config.nodes import (
     read_latest_roster,
     read_roster,
 )
-from padsum.config.trust import FutureCertificateError, encode_chain, encode_trusted, install_trust, list_credentials
+from padsum.config.trust import InvalidRenewalError, encode_chain, encode_trusted, install_trust, list_credentials
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_der, list_certified_hosts
@@ -83,8 +83,8 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
             config = load_node_config(authority.directory.parent / node_name, NodeConfig)
             try:
                 install_trust(config, signed_roster)
-            except FutureCertificateError:
-                # A clock that was ahead has dated them. A bundle that lacks that rotation gets it in the next roster.
+            except InvalidRenewalError:
+                # A wrong clock has dated them. A bundle that lacks that rotation gets it in the next roster.
                 if read_certificate(config.credentials.authority_path) != authority.issuers[TLS_DIRECTORY_NAME][0]:
                     continue
             config = load_node_config(config.bundle_directory, NodeConfig)

@@ -55,3 +55,16 @@ def test_server_app_that_creates_a_directory_runs_before_each_call(tmp_path):
     server = LOOP_SERVER.replace("    settings =", '    __import__("os").mkdir(__file__ + ".outputs")\n    settings =')
     assert [row[2] for row in list_configurations(tmp_path, server, [1, 2])] == [1, 2]
     assert len(list(tmp_path.rglob("*.outputs"))) == 1
+
+
+def test_server_app_that_numbers_its_directories_reuses_none(tmp_path):
+    lines = """    for index in range(9):
+        with __import__("contextlib").suppress(FileExistsError):
+            __import__("os").mkdir(f"{__file__}.{index}.outputs")
+            break
+    settings ="""
+    assert [row[2] for row in list_configurations(tmp_path, LOOP_SERVER.replace("    settings =", lines), [1, 2])] == [
+        1,
+        2,
+    ]
+    assert len(list(tmp_path.rglob("*.outputs"))) >= 2

@@ -117,7 +117,7 @@ class StrategyCall:
             strategies.append(wrapped)
         limits = [getattr(item, name, 0) for item in strategies for name in ("min_available_nodes", "min_train_nodes")]
         grid = _RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
-        with _replace_server_runtime():
+        with _replace_server_runtime(permits_existing_directories=True):
             # An app's own schedule may change the configuration in place. Flower's strategies have none.
             if not all(item.configure_train.__module__.startswith("flwr.") for item in strategies):
                 for server_round in range(self.server_round + 1, last_round):
@@ -131,10 +131,19 @@ def copy_configs(message: Message) -> dict[str, dict[str, Any]]:
 
 def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> tuple[Message, StrategyCall | None]:
     """Run `server_app` until it sends its first message. Return that, and the call that made it, if a strategy did."""
+    # An app that handles this error chooses another directory, and must not overwrite the files of an earlier run.
+    with suppress(FileExistsError):
+        return _run_server_app(server_app, run_config, permits_existing_directories=False)
+    return _run_server_app(server_app, run_config, permits_existing_directories=True)
+
+
+def _run_server_app(
+    server_app: Any, run_config: Mapping[str, Any], *, permits_existing_directories: bool
+) -> tuple[Message, StrategyCall | None]:
     context = Context(run_id=0, node_id=0, node_config={}, state=RecordDict(), run_config=dict(run_config))
     calls: list[StrategyCall] = []
     try:
-        with _replace_server_runtime(), _record_strategy_calls(calls):
+        with _replace_server_runtime(permits_existing_directories), _record_strategy_calls(calls):
             server_app(_RecordingGrid(), context)
     except _MessageSent as sent:
         return sent.message, next(iter(calls), None)
@@ -174,7 +183,7 @@ def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
 
 
 @contextmanager
-def _replace_server_runtime() -> Iterator[None]:
+def _replace_server_runtime(permits_existing_directories: bool = False) -> Iterator[None]:
     """Each of the two modules is absent from some of the supported Flower versions."""
     with ExitStack() as stack:
         logger = logging.getLogger("flwr")
@@ -187,8 +196,9 @@ def _replace_server_runtime() -> Iterator[None]:
             strategy_type = pkgutil.resolve_name("flwr.serverapp.strategy:Strategy")
             stack.callback(setattr, strategy_type, "start", strategy_type.start)
             strategy_type.start = _omit_evaluation(strategy_type.start)
-        stack.callback(setattr, os, "mkdir", os.mkdir)
-        os.mkdir = _permit_existing_directories(os.mkdir)
+        if permits_existing_directories:
+            stack.callback(setattr, os, "mkdir", os.mkdir)
+            os.mkdir = _permit_existing_directories(os.mkdir)
         yield
 
 

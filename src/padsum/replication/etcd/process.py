@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.config.trust import has_future_certificate, prepare_etcd_credentials
+from padsum.config.trust import has_invalid_renewal, prepare_etcd_credentials
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
@@ -117,7 +117,7 @@ class EtcdProcess:
         await self.stop()
         async with self._lock:
             self._revoked_serials = get_revoked_etcd_serials()
-            if not has_future_certificate(self._config):
+            if not has_invalid_renewal(self._config):
                 self._authority_count = get_authority_count()
             self._credentials = await asyncio.to_thread(prepare_etcd_credentials, self._config)
             write_durably(self._config.etcd_crl_path, build_revocation_list(self._revoked_serials))
@@ -199,7 +199,7 @@ class EtcdProcess:
                 elif (
                     exit_code is None
                     and self._authority_count != get_authority_count()
-                    and not has_future_certificate(self._config)
+                    and not has_invalid_renewal(self._config)
                 ):
                     logger.warning("replacing the etcd member, which trusts a former authority")
                     self.kill()
