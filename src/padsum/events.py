@@ -24,7 +24,7 @@ class NodeStarted(BaseEvent, frozen=True):
 
 
 class EventsLost(BaseEvent, frozen=True):
-    """The log could not store the `count` events before this one."""
+    """The log could not store the `count` events before this one. 0 stands for an earlier process's last ones."""
 
     count: int
 

@@ -1,10 +1,13 @@
+import errno
 import os
 import threading
+
+import pytest
 
 from padsum import events
 from padsum.audit.findings import Findings
 from padsum.audit.history import read_events
-from padsum.audit.log import FILE_PATTERN, MAX_FILE_COUNT, AuditLog
+from padsum.audit.log import FILE_PATTERN, MAX_FILE_COUNT, AuditLog, open_audit_log
 from tests.support.waiting import wait_until
 
 START = events.NodeStarted("hospital-0")
@@ -77,3 +80,48 @@ def test_hung_write_blocks_no_caller_and_its_backlog_is_stored_in_order(tmp_path
     assert list_events(tmp_path) == [START, *recorded_events[:3], START]
     assert b'"EventsLost","count":2' in max(tmp_path.iterdir()).read_bytes()
     log.close()
+
+
+@pytest.mark.parametrize("fault", ["hung write", "full disk"])
+@pytest.mark.parametrize("ending", ["crash", "close", "recovery"])
+def test_next_process_records_the_loss_of_the_last_events(tmp_path, monkeypatch, caplog, fault, ending):
+    directory, is_released, write = tmp_path / "audit", threading.Event(), os.write
+
+    def write_with_fault(descriptor, data):
+        if b"VersionShown" in data:
+            if fault == "hung write":
+                is_released.wait(30)
+            if fault == "full disk" or ending != "recovery":
+                raise OSError(errno.ENOSPC, "No space left on device")
+        return write(descriptor, data)
+
+    def list_gaps():
+        list(read_events(sorted(directory.glob(FILE_PATTERN)), findings := Findings()))
+        return [gap.rpartition(": ")[2] for gap in findings.summarize().gaps]
+
+    def run_next_process():
+        (next_log := open_audit_log(directory, None, tmp_path)).record(START)
+        next_log.close()
+
+    (log := open_audit_log(directory, None, tmp_path)).record(START)
+    monkeypatch.setattr(os, "write", write_with_fault)
+    monkeypatch.setattr("padsum.audit.log.MARKER_TIMEOUT_S", 30)
+    try:
+        with monkeypatch.context() as patch:
+            patch.setattr("padsum.audit.log.WRITE_TIMEOUT_S", 0.01 if fault == "hung write" else 30)
+            log.record(events.VersionShown(0, b""))
+            assert log.is_incomplete and f"lost: directory={directory}" in caplog.text
+            if ending == "close":
+                log.close()
+        expected_gaps = ["an unknown number of events were lost"]
+        if ending == "recovery":
+            is_released.set()
+            log.record(START)
+            log.close()
+            expected_gaps = ["1 events were lost"] if fault == "full disk" else []
+        for _ in range(2):
+            run_next_process()
+            assert list_gaps() == expected_gaps
+    finally:
+        is_released.set()
+        log.close()

@@ -218,7 +218,8 @@ def read_events(paths: Sequence[LogFile], findings: Findings) -> Iterator[events
                 if line_number == 1 and not (is_first or is_continued or is_start):
                     findings.add_shared_gap(tuple(PROMISES), f"the file before {path} is missing")
                 if isinstance(event, events.EventsLost):
-                    findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number}: {event.count} events were lost")
+                    count = event.count or "an unknown number of"
+                    findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number}: {count} events were lost")
                     yield None
                 else:
                     yield event

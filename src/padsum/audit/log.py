@@ -5,20 +5,16 @@ import fcntl
 import hashlib
 import logging
 import os
-import queue
 import threading
 import time
-import weakref
-from collections import deque
-from collections.abc import Callable
-from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from padsum.audit.writer_thread import WriterThread
 from padsum.clock import get_monotonic_time
 from padsum.events import AuditRecord, Event, EventsLost
 
@@ -30,8 +26,8 @@ FILE_PATTERN = "events-*.jsonl"
 # A caller, which is usually the event loop, waits this long for the write of its event.
 WRITE_TIMEOUT_S = 5.0
 MAX_BACKLOG_COUNT = 1024
-
-_TaskQueue: TypeAlias = queue.SimpleQueue[tuple[Callable[[], None], Future[None]] | None]
+LOSS_MARKER_FILE_NAME = "audit-incomplete"
+MARKER_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -51,10 +47,17 @@ class AuditLog:
 
     A torn line can only be the last one of a file. The oldest files are deleted when the log would exceed the size of
     `max_file_count` full files; None keeps every file.
+
+    `marker_path` exists while events are neither stored nor counted in the log, so that the next process can record
+    their loss. It belongs outside `directory`, whose disk is the one that fails.
     """
 
     def __init__(
-        self, directory: Path, max_file_bytes: int = MAX_FILE_BYTES, max_file_count: int | None = MAX_FILE_COUNT
+        self,
+        directory: Path,
+        max_file_bytes: int = MAX_FILE_BYTES,
+        max_file_count: int | None = MAX_FILE_COUNT,
+        marker_path: Path | None = None,
     ) -> None:
         self.directory = directory
         self._max_file_bytes = max_file_bytes
@@ -65,14 +68,19 @@ class AuditLog:
         self._previous_hash: bytes | None = None
         self._failed_count = self._dropped_count = 0
         self._lock = threading.Lock()
-        # Not a ThreadPoolExecutor, whose threads the interpreter joins at its exit, even in a hung write.
-        self._tasks: _TaskQueue | None = None
-        self._backlog: deque[Future[None]] = deque()
+        self._writer, self._marker_writer = WriterThread("audit-log"), WriterThread("audit-marker")
+        self._marker_path = marker_path
+        self._is_marked = self._has_earlier_loss = marker_path is not None and os.path.exists(marker_path)
 
     @property
     def lost_count(self) -> int:
         """The events that are lost, and that no stored EventsLost has counted yet."""
         return self._failed_count + self._dropped_count
+
+    @property
+    def is_incomplete(self) -> bool:
+        """Whether the end of this process would leave events that the log neither holds nor counts."""
+        return bool(self._writer.is_stalled or self.lost_count or self._has_earlier_loss)
 
     def record(self, event: Event) -> None:
         """Append `event`, from any thread. A full or hung disk costs the event, and never the daemon.
@@ -80,43 +88,40 @@ class AuditLog:
         This returns after the write, unless the disk has stalled: then up to MAX_BACKLOG_COUNT events wait in memory.
         """
         with self._lock:
-            while self._backlog and self._backlog[0].done():
-                self._backlog.popleft()
-            if len(self._backlog) >= MAX_BACKLOG_COUNT:
+            if (backlog_count := self._writer.count_backlog()) >= MAX_BACKLOG_COUNT:
                 self._dropped_count += 1
                 return
             record = ChainedRecord(time.time(), get_monotonic_time(), event)
             dropped_count, self._dropped_count = self._dropped_count, 0
-            self._run_task(partial(self._store_record, record, dropped_count), is_always_awaited=False)
+            task = partial(self._store_record, record, dropped_count)
+            if not self._writer.run_task(task, 0 if backlog_count else WRITE_TIMEOUT_S) and not backlog_count:
+                message = "a write has hung for %g s, so audit events wait in memory and may be lost: directory=%s"
+                logger.error(message, WRITE_TIMEOUT_S, self.directory)
+            self._update_marker()
 
     def record_update(self, round_id: int, vector: Any) -> None:
         """Discard `vector`: an audit log holds no updates."""
 
     def close(self) -> None:
+        """Wait for the backlog, but for at most WRITE_TIMEOUT_S."""
         with self._lock:
-            if self._tasks is not None:
-                self._run_task(self._close_file, is_always_awaited=True)
+            self._writer.run_task(self._close_file, WRITE_TIMEOUT_S)
+            if self.is_incomplete:
+                logger.error("the audit log lacks its last events: directory=%s", self.directory)
+            self._update_marker()
 
-    def _run_task(self, task: Callable[[], None], *, is_always_awaited: bool) -> None:
-        """Run `task` in the writer's thread. Wait for WRITE_TIMEOUT_S, unless an earlier one is still unfinished."""
-        if self._tasks is None:
-            tasks: _TaskQueue = queue.SimpleQueue()
-            threading.Thread(target=_run_tasks, args=(tasks,), name="audit-log", daemon=True).start()
-            weakref.finalize(self, tasks.put, None)
-            self._tasks = tasks
-        is_stalled = bool(self._backlog) and not self._backlog[-1].done()
-        self._tasks.put((task, future := Future[None]()))
-        try:
-            future.result(0 if is_stalled and not is_always_awaited else WRITE_TIMEOUT_S)
-        except TimeoutError:
-            self._backlog.append(future)
+    def _update_marker(self) -> None:
+        if self._marker_path is not None and (is_incomplete := self.is_incomplete) != self._is_marked:
+            self._is_marked = is_incomplete
+            timeout_s = 0 if self._marker_writer.count_backlog() else MARKER_TIMEOUT_S
+            self._marker_writer.run_task(partial(_set_marker, self._marker_path, is_incomplete), timeout_s)
 
     def _store_record(self, record: ChainedRecord, dropped_count: int) -> None:
         self._failed_count += dropped_count
         try:
-            if self._failed_count:
+            if self._failed_count or self._has_earlier_loss:
                 self._append_record(replace(record, event=EventsLost(self._failed_count)))
-                self._failed_count = 0
+                self._failed_count, self._has_earlier_loss = 0, False
             self._append_record(record)
         except OSError as error:
             if not self._failed_count:
@@ -175,18 +180,19 @@ class AuditLog:
         return None
 
 
-def _run_tasks(tasks: _TaskQueue) -> None:
-    for task, future in iter(tasks.get, None):
-        try:
-            future.set_result(task())
-        except Exception as error:
-            future.set_exception(error)
-        del task, future  # The task refers to its log, whose collection ends this thread.
+def _set_marker(path: Path, is_present: bool) -> None:
+    with contextlib.suppress(OSError):
+        if is_present:
+            path.touch()
+        else:
+            path.unlink()
 
 
-def open_audit_log(directory: Path, retention_days: float | None) -> AuditLog:
+def open_audit_log(directory: Path, retention_days: float | None, data_directory: Path | None = None) -> AuditLog:
     """With `retention_days`, only its age ends a file's life, since key devices fill the size limit within weeks."""
-    return AuditLog(directory, max_file_count=MAX_FILE_COUNT if retention_days is None else None)
+    max_file_count = MAX_FILE_COUNT if retention_days is None else None
+    marker_path = data_directory and data_directory / LOSS_MARKER_FILE_NAME
+    return AuditLog(directory, max_file_count=max_file_count, marker_path=marker_path)
 
 
 def estimate_growth_bytes(directory: Path, retention_days: float) -> float:

@@ -1,7 +1,7 @@
 """The key server process."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, closing
 from functools import partial
 
 from padsum.audit.log import AuditLog, open_audit_log
@@ -40,7 +40,7 @@ def _list_warnings(config: KeyServerConfig, observer: Observer) -> dict[str, str
         expiry = str(error)
     if expiry:
         warnings[KeyProblemCause.CERTIFICATE_EXPIRY] = expiry
-    if isinstance(observer, AuditLog) and observer.lost_count:
+    if isinstance(observer, AuditLog) and observer.is_incomplete:
         warnings[KeyProblemCause.AUDIT_LOG] = f"deliveries are not recorded in directory={observer.directory}"
     return warnings
 
@@ -55,8 +55,8 @@ async def run_key_server(
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory))
         if observer is None:
-            observer = audit_log = open_audit_log(config.audit_directory, config.audit_retention_days)
-            stack.callback(audit_log.close)
+            audit_log = open_audit_log(config.audit_directory, config.audit_retention_days, config.data_directory)
+            observer = stack.enter_context(closing(audit_log))
         observer.record(NodeStarted(config.name))
         service = KeyService(links or create_link_table(config), observer)
         list_warnings = partial(_list_warnings, config, observer)
