@@ -1,12 +1,23 @@
-# An installation under a running hospital spoils a test round (open)
+# An installation under a running hospital spoiled rounds (open for 0.5.0)
 
 **Found by** an independent test of the upgrade from 0.5.0, by a model. The package's files were replaced under 11 running hospitals, and their job then reached its test round.
-All sent only noise, after an `ImportError`, and the status stayed healthy. With a restart right after the installation, none failed.
+All sent only noise, after an `ImportError`, and the status stayed healthy. A later check, by another model, showed the same for every round of a plug-in, after a change to the arguments of its process.
 
-**Cause.** A hospital imports `learning.final.fitting` at its first test round, because SciPy would slow its start. The new file then meets the old modules in memory.
-A plug-in's process also starts from the installed files.
+**Cause.** A hospital imported `learning.final.fitting` at its first test round, because SciPy would slow its start. The new file then met the old modules in memory.
+A plug-in's process also starts from the installed files. Under privacy, any failure of a computation gives noise, since it may depend on a patient.
 
-**Not fixed.** The failing process is the earlier release's, so only files that suit both releases would help it. For later upgrades, an early import would cover the test round, but no plug-in. It was not tried.
-The upgrade steps now say to stop the hospital first.
+**Fix.** `PYTHONPROFILEIMPORTTIME` listed what each role imported after its start, during a job with a test round, scrapes and a backup. Outside the standard library, that was `fitting` with SciPy,
+the hospital's metrics, `numpy.ma` and `numpy.random`. Daemons now import them at their start.
 
-**Test.** `test_hospital_has_loaded_the_code_of_a_test_round_at_its_start` is an expected failure.
+A plug-in's process cannot start early, since a failure replaces it. So a hospital hashes the files of `padsum.learning` before and after each computation with a plug-in.
+If they differ from those of its start, it uploads nothing to that job, and the status says to restart it. Checking only when a process starts was rejected, because a record can decide that.
+The libraries of a plug-in are not covered: a process that fails after their replacement gives noise once, and the next one loads the new files.
+
+**Cost.** A hospital's start takes 0.3 to 0.4 s more CPU time than the former 0.8 to 1.1 s (three runs on a shared machine). It takes 41 MB more memory, of which 25 MB are private, as it did from its first test round on. A hash takes 3 ms.
+Importing SciPy late and abstaining after a change would cost neither, but would stop the job's test round until the restart.
+
+**Open for a running 0.5.0.** It imports the new `fitting.py`, whatever this release does at its own start. A copy of that file gave the thresholds of 0.5.0, bit for bit on one set of curves, in a process of 0.5.0 after three changes:
+its own `DEFAULT_MODEL_FORMAT`, its own `get_calibration_thresholds`, and a fallback for a `FinalSum` without `model_format`. The last would exist only for that process, so the copy was dropped.
+The file cannot make 0.5.0 abstain either, which turns every `Exception` there into noise. The upgrade steps say to stop the hospital first.
+
+**Tests.** `tests/hospital/test_loaded_code.py`, with an expected failure for 0.5.0.

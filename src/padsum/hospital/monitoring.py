@@ -13,6 +13,7 @@ from padsum.config.address import LOOPBACK_HOST, Address
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
 from padsum.hospital.daemon_port import announce_daemon_port
+from padsum.hospital.metrics import encode_metrics
 from padsum.hospital.status import DaemonStatus, build_site_status, get_status_path
 from padsum.transport.http import LIVENESS_PATH, send_liveness, serve_application
 
@@ -50,8 +51,6 @@ async def serve_monitoring(
         return web.Response()
 
     async def get_metrics(_: web.Request) -> web.Response:
-        from padsum.hospital.metrics import encode_metrics
-
         # In a thread, because its time grows with the number of patients.
         body = encode_metrics(await asyncio.to_thread(build_site_status, config, await read_status(), "running"))
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})

@@ -11,6 +11,9 @@ from base64 import b64encode
 from collections.abc import Callable, Coroutine
 from typing import Any, cast
 
+# NumPy imports these at their first use, by when an upgrade may have replaced the files.
+import numpy.ma
+import numpy.random  # noqa: F401
 import uvloop
 
 from padsum.config.key_devices import check_key_ages

@@ -147,6 +147,8 @@ class Contributor:
             result = build_failure_result(model, self._prediction_error)
         else:
             result = self._compute_result(model, dataset, trainer, patients)
+        if plugin is not None:
+            site.plugins.check_release(plugin)
         if progress.has_vote_signal:
             self._prediction_error = result.error
         contribution = Contribution(

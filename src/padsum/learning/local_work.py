@@ -256,7 +256,7 @@ def _compute_final_values(
     thresholds = np.tile(statistic.get_calibration_thresholds(progress.format_version), (len(job.labels), 1))
     calibration = job.given_calibration
     if progress.kind == "test" and final is not None:
-        from padsum.learning.final import fitting  # SciPy would slow every hospital's start.
+        from padsum.learning.final import fitting  # SciPy would slow commands. A hospital imports it at its start.
 
         thresholds = fitting.choose_test_thresholds(final.validation, calibration)
         calibration = calibration or fitting.fit_calibration(final)

@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.deadline import DeadlineTrainer
-from padsum.learning.plugins.installation import check_installation
+from padsum.learning.plugins.installation import check_installation, get_initial_code_hash, hash_worker_code
 from padsum.learning.plugins.isolation import IsolatedTrainer, PluginMemory
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
-from padsum.learning.trainer import TrainerError, create_context, describe_plugin
+from padsum.learning.trainer import PluginSetupError, TrainerError, create_context, describe_plugin
 
 HostedPlugin: TypeAlias = IsolatedTrainer | DeadlineTrainer
 
@@ -52,6 +52,7 @@ class PluginHost:
         self._retained_ids: Collection[str] | None = None
         self._closing_threads: list[threading.Thread] = []
         self._lock = threading.Lock()
+        self._code_hash = get_initial_code_hash()
 
     def get_fixed_duration(self, job: JobSpec) -> float | None:
         """Return when every computation of `job` counts as finished, or None if that follows from measurements."""
@@ -62,6 +63,7 @@ class PluginHost:
     def open_plugin(self, progress: JobProgress) -> HostedPlugin:
         """Return the plug-in of a job whose trainer the site permits. No record can cause an error here."""
         try:
+            self.check_release()
             return self._open_plugin(progress)
         except TrainerError as error:
             error.summary = str(error)
@@ -85,6 +87,18 @@ class PluginHost:
             if is_new and self._plugins.get(progress.job_id) is plugin:
                 self._memories[progress.job_id] = memory
         return plugin
+
+    def check_release(self, used_plugin: HostedPlugin | None = None) -> None:
+        """Raise PluginSetupError if a new plug-in process would run another release than this process.
+
+        Whether a call needs a new process can depend on the records, so this also applies while one is running.
+        After a call of `used_plugin`, the time of the error must not show when that call ended.
+        """
+        if hash_worker_code() != self._code_hash:
+            if isinstance(used_plugin, DeadlineTrainer):
+                used_plugin.wait_for_finish()
+            message = "padsum's files have changed since this hospital's start; restart it to run jobs with a plug-in"
+            raise PluginSetupError(message, summary=message)
 
     def is_open(self, plugin: HostedPlugin) -> bool:
         with self._lock:

@@ -5,9 +5,11 @@ That code may read records, even at its import. So only this check may tell the 
 
 import ast
 import contextlib
+import hashlib
 import importlib
 import importlib.util
 import sys
+from functools import cache
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from typing import Final
@@ -46,6 +48,21 @@ def check_installation(import_path: str) -> None:
             raise PluginSetupError(f"trainer {import_path!r} imports the module {name!r}, which is not installed")
         if name not in _LIBRARY_NAMES:
             return
+
+
+def hash_worker_code() -> bytes:
+    """Return a digest of the installed files of `padsum.learning`, from which each plug-in's process starts."""
+    digest = hashlib.sha256()
+    for path in sorted(Path(__file__).parents[1].rglob("*.py")):
+        with contextlib.suppress(FileNotFoundError):  # An installation is under way.
+            digest.update(path.read_bytes())
+    return digest.digest()
+
+
+@cache
+def get_initial_code_hash() -> bytes:
+    """Return `hash_worker_code` as of this process's first call."""
+    return hash_worker_code()
 
 
 def _find_spec(name: str, directories: list[Path]) -> ModuleSpec | None:
