@@ -1,11 +1,14 @@
 """The spent privacy budget after a forced recovery and a lost hospital disk."""
 
+import asyncio
 import json
 import shutil
 
 import pytest
 
+from padsum.coordinator.round_log import RoundStore
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
+from padsum.protocol.log import CostsMigrated
 from tests.support.cluster import run_padsum, start_cluster
 from tests.support.costs import continue_job
 from tests.support.waiting import wait_until
@@ -25,6 +28,14 @@ def recover_from_backup(cluster, backup_directory):
         "the hospitals' entries are listed",
     )
     return run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+async def has_logged_reported_budget(directory, backup_directory):
+    run_padsum("backup", directory, backup_directory)
+    async with RoundStore(backup_directory) as store:
+        bodies = [record.entry.body for record in await store.read_records(1, 1000)]
+    migrations = [body for body in bodies if isinstance(body, CostsMigrated)]
+    return any(costs.reported_budget for body in migrations for costs in body.privacy_costs.jobs.values())
 
 
 def get_site_status(bundle_directory):
@@ -105,6 +116,10 @@ def test_epsilon_bound_covers_a_lost_update_that_raised_the_budget(tmp_path):
             "all hospitals have reported their budgets",
         )
         assert status.job.job.privacy.epsilon == 2 < spent_epsilon <= status.epsilon == pytest.approx(8, rel=1e-3)
+        wait_until(
+            lambda: asyncio.run(has_logged_reported_budget(directory, tmp_path / "later-backup")),
+            "the leader has logged the reported budget",
+        )
 
         for name in cluster.nodes:
             if name.startswith("hospital-"):
