@@ -3,17 +3,19 @@
 import asyncio
 import copy
 
+import msgspec
 import pytest
 from aiohttp import ClientWebSocketResponse
 
 from padsum.errors import PadsumError
 from padsum.keys.draw_fence import DRAW_COUNTER_FILE_NAME
+from padsum.keys.wire import EXTENSION_PREFIX, SOCKET_CALL_PATHS, DrawRequest, FetchRequest
 from padsum.protocol.job_errors import InvariantError
 from padsum.scheduling.buffers import DrawSummary
 from tests.support.key_relay import PAD_BYTES
 from tests.support.keys import copy_link_memory, read_material
 from tests.support.known_issues import KnownIssueError, mark_known_issue
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 TERM = 1
 
@@ -162,3 +164,32 @@ async def test_replayed_reply_of_a_key_server_gives_no_pad(network, monkeypatch,
     monkeypatch.setattr(ClientWebSocketResponse, "receive", replay_message)
     assert not await request_pads(2)
     assert not messages
+
+
+@pytest.mark.parametrize("other_call", ["draw", "fetch"])
+@pytest.mark.parametrize("call", ["draw", "fetch"])
+async def test_reply_to_another_runs_request_gives_no_pad(network, monkeypatch, call, other_call):
+    """Two runs share a TLS stream, so the server can get the request of one and then the ping of the other."""
+
+    async def send_other_request(socket, data):
+        if SOCKET_CALL_PATHS[data[0]] == f"{EXTENSION_PREFIX}/{call}":
+            replaced_requests.append(data)
+            call_index = SOCKET_CALL_PATHS.index(f"{EXTENSION_PREFIX}/{other_call}")
+            data = bytes([call_index]) + msgspec.msgpack.encode(other_requests[other_call])
+        await send_bytes(socket, data)
+
+    peer, client = network.create_client(1), network.create_client(0)
+    references = [(await peer.draw_pads(round_id, [0], PAD_BYTES, 25, 25))[0].reference for round_id in (1, 2)]
+    fields = {"peer_ids": [1], "round_id": 1, "size_bytes": PAD_BYTES}
+    other_requests = {
+        "draw": DrawRequest(**fields, min_lifetime_s=25.0, void_after_s=25.0, plan_hash=b"first"),
+        "fetch": FetchRequest(**fields, key_ids=references[0]),
+    }
+    send_bytes, replaced_requests = ClientWebSocketResponse.send_bytes, []
+    monkeypatch.setattr(ClientWebSocketResponse, "send_bytes", send_other_request)
+    if call == "draw":
+        assert not await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"second", WAIT_TIMEOUT_S)
+    else:
+        assert not await client.fetch_pads(2, {1: references[1]}, PAD_BYTES, WAIT_TIMEOUT_S)
+    assert replaced_requests
+    assert any("another request" in problem.detail for problem in client.list_problems())

@@ -8,5 +8,5 @@ from padsum.keys.wire import KEY_ID_SIZE, DeliveryHeader, encode_delivery_header
 def test_delivery_fits_the_clients_limit(link_count, peer_id):
     size_bytes = 9000
     header = DeliveryHeader([peer_id] * link_count, bytes(KEY_ID_SIZE * link_count), [899.5] * link_count)
-    body = bytes(size_bytes * link_count) + encode_delivery_header(header)
+    body = bytes(size_bytes * link_count) + encode_delivery_header(header, b"request")
     assert len(body) <= get_max_reply_bytes(link_count, size_bytes)

@@ -61,7 +61,7 @@ class BatchApi:
                 hospital_id, message.plan_hash, peer_ids, message.void_after_s
             )
         delivery = await service.draw_keys(hospital_id, peer_ids, message.size_bytes, options)
-        return b"".join([delivery.material, encode_delivery_header(delivery.header), trailer])
+        return b"".join([delivery.material, encode_delivery_header(delivery.header, body), trailer])
 
     async def _fetch_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
         message = self._read_request(hospital_id, body, _decode_fetch)
@@ -70,7 +70,7 @@ class BatchApi:
         header, materials = self._service.fetch_round_keys(
             hospital_id, message.peer_ids, message.key_ids, message.size_bytes, message.round_id
         )
-        reply = b"".join([*materials, encode_delivery_header(header), trailer])
+        reply = b"".join([*materials, encode_delivery_header(header, body), trailer])
         zero_buffers(materials)
         return reply
 

@@ -26,6 +26,7 @@ from padsum.keys.wire import (
     FetchRequest,
     StockReply,
     StockRequest,
+    compute_request_digest,
     decode_delivery_header,
     get_max_reply_bytes,
     split_key_ids,
@@ -267,6 +268,8 @@ class BatchSource:
             return None
         try:
             header = decode_delivery_header(reply.body, key_bytes)
+            if header.request_digest not in (b"", compute_request_digest(_encode(request))):
+                raise ValueError("it answers another request, as after a resume from a memory snapshot")
             if not set(request.peer_ids).issuperset(header.peer_ids):
                 raise ValueError("it holds key of a link that the request did not name")
         except (ValueError, msgspec.DecodeError) as error:

@@ -1,5 +1,6 @@
 """The limits and padsum's own calls, which the key client and the key server share. `etsi` has the standard's."""
 
+import hashlib
 import struct
 from collections.abc import Sequence
 from typing import Annotated
@@ -92,16 +93,24 @@ class DeliveryHeader(Struct, frozen=True):
     peer_ids: list[int]
     key_ids: bytes
     lifetimes_s: list[float]
+    # See `compute_request_digest`. Key servers of 0.5.0 send none, and its hospitals ignore it.
+    request_digest: bytes = b""
 
 
 _HEADER_LENGTH = struct.Struct("<I")
-_MAX_FIXED_HEADER_BYTES = 64
+_MAX_FIXED_HEADER_BYTES = 128
 _MAX_HEADER_BYTES_PER_LINK = 64
 _header_decoder = msgspec.msgpack.Decoder(DeliveryHeader)
 
 
-def encode_delivery_header(header: DeliveryHeader) -> bytes:
-    """Return what follows the keys in a reply: the header, then the header's length."""
+def compute_request_digest(request_body: bytes) -> bytes:
+    """Two runs from one memory snapshot share a TLS stream, so one can receive the reply to the other's request."""
+    return hashlib.sha256(request_body).digest()
+
+
+def encode_delivery_header(header: DeliveryHeader, request_body: bytes) -> bytes:
+    """Return what follows the keys in the reply to `request_body`: the header, then the header's length."""
+    header = msgspec.structs.replace(header, request_digest=compute_request_digest(request_body))
     encoded_header = msgspec.msgpack.encode(header)
     return encoded_header + _HEADER_LENGTH.pack(len(encoded_header))
 
