@@ -7,7 +7,7 @@
 | Test | It had come to accept | Now | Result |
 |---|---|---|---|
 | The recovery property (`tests/simulation/recovery.py`) | A second `padsum recover` under wrong clocks | One must suffice, as at first | The two seeds that had failed no longer draw a recovery. 18 seeds with only forced and interrupted recoveries pass, with 12 committed ones, since [the fix](clock-ahead-cost-second-recovery.md) |
-| `test_plugin_failures.py` | Any behaviour of the default `max_active_rounds`, since it set 1 | The default. The first round after a start or resumption detects the failure, only rounds that were active with it follow, and the cost is bounded by their number | Passes. Its rounds are short beside `training_s`, so they seldom overlap |
+| `test_plugin_failures.py` | Any behaviour of the default `max_active_rounds`, since it set 1 | Both 1, with exact round counts, and the default. The first round after a start or resumption detects the failure, only rounds that were active with it follow, and the cost is bounded by their number | Passes. Its rounds are short beside `training_s`, so they seldom overlap |
 | The traffic script's first wait | A job that saves no round at the start | Every job saves one within 180 s | Passes |
 | Its exits | Any with `RestartRequestedError` in the log's tail | One per coordinator and `padsum restart`, during that command, or within 180 s after a failed one | Passes |
 | Its ledgers | No charge for a repeat of the feature statistic | The repeating job owes the first sum's cost, or its own bound if that is lower | `test_repeated_statistic.py` has the case that passed before |

@@ -10,9 +10,17 @@ from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 
 
+@pytest.fixture(params=[1, RoundSettings().max_active_rounds])
+def max_active_rounds(request):
+    """A pause lets active rounds finish, so the round count is exact only without overlap."""
+    return request.param
+
+
 @pytest.fixture
-def cluster(tmp_path):
-    with start_idle_cluster(tmp_path, {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}) as cluster:
+def cluster(tmp_path, max_active_rounds):
+    learning = {"trainer": IMPORT_PATH, "privacy": {"enabled": False}}
+    rounds = {"interval_s": 0, "max_active_rounds": max_active_rounds}
+    with start_idle_cluster(tmp_path, learning, rounds=rounds) as cluster:
         yield cluster
 
 
@@ -27,7 +35,7 @@ def start_private_job(cluster, directory, *assignments):
     start_job(cluster, directory / "dataset", *settings, "evaluation_interval=0", *assignments)
 
 
-def wait_for_pause(cluster, previous_round_count):
+def wait_for_pause(cluster, previous_round_count, max_active_rounds):
     """The next round must detect the failure. Only the rounds that are active with it may follow, and spend budget."""
 
     def has_halted(status):
@@ -36,7 +44,7 @@ def wait_for_pause(cluster, previous_round_count):
         return is_halted and status.job.round_count > previous_round_count
 
     status = cluster.wait_for_status(has_halted, "the job is paused")
-    progress, max_round_count = status.job, previous_round_count + RoundSettings().max_active_rounds
+    progress, max_round_count = status.job, previous_round_count + max_active_rounds
     assert progress.plugin_failures.detected_round_count == previous_round_count + 1
     assert progress.round_count <= max_round_count and not status.active_rounds
     max_cost = (max_round_count + status.abandoned_round_count) * progress.max_round_cost
@@ -44,7 +52,7 @@ def wait_for_pause(cluster, previous_round_count):
     return status
 
 
-def test_stopped_job_ends_its_calls_and_failing_job_pauses_until_it_is_resumed(cluster, tmp_path):
+def test_stopped_job_ends_its_calls_and_failing_job_pauses_until_it_is_resumed(cluster, tmp_path, max_active_rounds):
     set_fault(tmp_path, "hang")
     start_private_job(cluster, tmp_path, "training_s=800")
     wait_until(lambda: len(list(tmp_path.glob("*.pids"))) == HOSPITAL_COUNT, "all trainers hung")
@@ -63,10 +71,10 @@ def test_stopped_job_ends_its_calls_and_failing_job_pauses_until_it_is_resumed(c
         "failed or exceeded job.training_s=1"
         in run_padsum("job", "wait", cluster.directory, expected_exit_code=1).stderr
     )
-    status = wait_for_pause(cluster, 0)
+    status = wait_for_pause(cluster, 0, max_active_rounds)
     assert not any(hospital.problem for hospital in status.hospitals)
     assert status.health.problems[0].cause == "plugin_failures"
     assert "at most hospitals" in api.build_report(cluster.directory).learning_problem
 
     run_padsum("job", "resume", cluster.directory)
-    wait_for_pause(cluster, status.job.round_count)
+    wait_for_pause(cluster, status.job.round_count, max_active_rounds)
