@@ -14,7 +14,7 @@
 | A count costs 0.68 | The lifetime budget of 23.8 allows 52 | It reserves 0.68 and spends 0.45 |
 | `"vector"` protects a hospital's whole job | It reuses a statistic outside that guarantee | The job releases nothing else. Both pages say that the statistic keeps the guarantee of the job that has released it |
 | The statistic is released once | Once per backbone, and liars can get other cohorts' sums | The README had the backbone, and now has the liars |
-| Round IDs are unique | One can repeat after a recovery | **A limit remains,** with half of the clocks wrong; [no rule can avoid it](second-recovery-ranked-below-the-first.md). The replication page now lists it |
+| Round IDs are unique | One can repeat after a recovery | With half of the clocks wrong, [no rule can exceed](second-recovery-ranked-below-the-first.md) an unknown ID, which is **a limit**. A random jump could still avoid the repeat, which is therefore [a known issue](../decisions/check-of-strict-tests-and-key-replies.md) |
 | The longest pause is 2.4 s | A failover can take 6 s | The first is a measurement. The README gives the other case beside it |
 | A site gets every last model | Only of 32 jobs, and none without approval | Already fixed from cluster version 2 on, and the approval is named |
 | Each change is signed and approved | The schedule is neither | The schedule is no part of the signed settings, and both pages say so |

@@ -11,4 +11,4 @@
 **Cost.** Each draw passes through that thread, which was not timed. Its links still supply no round while the data directory hangs or fails every write: 0 rounds in 16 s, where 0.5.0 saved 9. Serving from memory would let a restart trust an incomplete file.
 A full disk costs no round. A hung audit directory blocks the server, as in 0.5.0.
 
-**Tests.** `tests/key_server/test_draw_recorder.py`.
+**Tests.** `tests/key_server/test_draw_recorder.py`. Two expected failures there show the missing key, which is a known issue.

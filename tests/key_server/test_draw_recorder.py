@@ -1,12 +1,16 @@
 """A key server whose record of draws hangs, fails or is lost."""
 
 import asyncio
+import errno
+import os
 import shutil
 import threading
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from padsum.key_server import draw_recorder
+from padsum.key_server import draw_recorder, plan_draw_file
 from padsum.key_server.plan_draw_file import PLAN_DRAWS_FILE_NAME, PlanDrawFile
 from padsum.keys.wire import UNRECORDED_DRAWS_TEXT
 from tests.support.known_issues import KnownIssueError, mark_known_issue
@@ -83,3 +87,43 @@ async def test_key_server_with_another_disk_serves_no_plan_twice(network, tmp_pa
     pads = await draw_pads(network.create_client(0), b"plan")
     with mark_known_issue():
         assert not pads
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a restart would take the file for a complete record")
+async def test_key_server_whose_disk_fails_every_write_supplies_key(network, monkeypatch):
+    def raise_disk_error(*arguments, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    def open_file(path, mode="r", *arguments, **options):
+        if "w" in mode and PLAN_DRAWS_FILE_NAME in path.name:
+            raise_disk_error()
+        return open_path(path, mode, *arguments, **options)
+
+    client, open_path = network.create_client(0), Path.open
+    assert await draw_pads(client, b"first", WAIT_TIMEOUT_S)
+    monkeypatch.setattr(Path, "open", open_file)
+    monkeypatch.setattr(plan_draw_file, "write_durably", raise_disk_error)
+    monkeypatch.setattr(plan_draw_file, "os", SimpleNamespace(**vars(os) | {"open": raise_disk_error}))
+    pads = await draw_pads(client, b"second", WAIT_TIMEOUT_S)
+    with mark_known_issue():
+        assert pads
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a draw is recorded before its reply")
+async def test_key_server_whose_disk_hangs_supplies_key(network, monkeypatch):
+    def append_after_release(*arguments):
+        started.set()
+        released.wait(WAIT_TIMEOUT_S)
+
+    started, released = threading.Event(), threading.Event()
+    monkeypatch.setattr(PlanDrawFile, "append_record", append_after_release)
+    draw = asyncio.create_task(draw_pads(network.create_client(0), b"first", WAIT_TIMEOUT_S))
+    try:
+        await wait_until_async(lambda: started.is_set() or draw.done())
+        monkeypatch.setattr(draw_recorder, "WRITE_TIMEOUT_S", 0.0)
+        pads = await draw_pads(network.create_client(2), b"second", WAIT_TIMEOUT_S)
+    finally:
+        released.set()
+        await draw
+    with mark_known_issue():
+        assert pads

@@ -18,6 +18,7 @@ from tests.simulation.old_disks import OldDisks
 from tests.simulation.retention import has_intact_blob, list_work
 from tests.simulation.test_outcomes import change_job
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.latest_job import get_job_state
 from tests.support.recovery import build_permit
 
@@ -356,7 +357,15 @@ def test_advice_works_if_the_only_newest_log_has_a_damaged_segment(has_copy):
     assert disks.recovery_count == (not has_copy)
 
 
-@pytest.mark.parametrize("has_correct_permit", [True, False])
+@pytest.mark.parametrize(
+    "has_correct_permit",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the jump has no random part")
+        ),
+    ],
+)
 def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeypatch, has_correct_permit):
     """No disk or hospital remembers the first recovery, so only the operator's clock can order the two."""
 
@@ -364,7 +373,7 @@ def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeyp
         return replace(build_permit(reports), wall_time=1000.0 + has_correct_permit * simulation.timeline.now)
 
     def run_faults(disks):
-        simulation, backup, round_ids = disks.simulation, disks.back_up_log(), []
+        simulation, backup = disks.simulation, disks.back_up_log()
         present = simulation.coordinators[:2]
         for _ in range(2):
             disks.stop_machines(simulation.coordinators)
@@ -373,12 +382,15 @@ def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeyp
             disks.start_machines(present, 5)
             disks.recover_log()
             round_ids.append(get_job_state(present[0].coordinator.replica.state).version.round_id)
-        assert round_ids[1] > round_ids[0] if has_correct_permit else round_ids[1] == round_ids[0]
 
+    round_ids = []
     [simulation] = create_simulations("striped", 1)
     simulation.get_wall_time = lambda: 1000.0
     monkeypatch.setattr("tests.simulation.staged_faults.build_permit", build_dated_permit)
     OldDisks(simulation).run(run_faults)
+    assert round_ids[1] > round_ids[0] or not has_correct_permit
+    with mark_known_issue():
+        assert round_ids[1] != round_ids[0]
 
 
 def test_unconfirmed_round_without_an_intact_aggregate_is_not_committed():
