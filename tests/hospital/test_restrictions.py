@@ -94,6 +94,21 @@ def test_data_set_keeps_a_decision_until_the_administrator_undoes_it(config, nam
 
 
 @pytest.mark.parametrize("name", DECISIONS)
+def test_data_set_keeps_a_decision_from_before_its_first_job(config, name):
+    decide, _, expected_denial = DECISIONS[name]
+    list_copy_paths(config)[1].parent.rmdir()
+    decide(config)
+    restore_first_bundle(config)
+    assert find_denial(config) == expected_denial
+
+
+def test_decision_creates_no_missing_data_set(config):
+    shutil.rmtree(config.learning.data)
+    commands.set_state(config, "paused")
+    assert not config.learning.data.exists()
+
+
+@pytest.mark.parametrize("name", DECISIONS)
 def test_log_keeps_a_decision_that_the_bundle_and_the_data_set_have_lost(config, name):
     decide, _, expected_denial = DECISIONS[name]
     decide(config)

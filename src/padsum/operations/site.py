@@ -52,8 +52,8 @@ from padsum.hospital.status import (
 from padsum.hospital.status_text import format_cohort, format_job
 from padsum.legacy.decisions import CONSENT_FILE_NAME
 from padsum.operations.job_selection import select_job
-from padsum.operations.transaction import Transaction, open_transaction
-from padsum.storage import encode_with_checksum, path_exists
+from padsum.operations.transaction import Transaction, act_as_owner, open_transaction
+from padsum.storage import create_directory, encode_with_checksum, path_exists
 
 STATUS_TIMEOUT_S = 5.0
 
@@ -123,7 +123,7 @@ def update_settings(config: HospitalConfig, build_changes: Callable[[SiteSetting
         consent = date_settings(consent, settings, config.learning.trainer, now := time.time(), now)
         _write_settings_file(transaction, directory, settings)
         _write_decisions(transaction, directory, _build_decisions(consent, settings))
-    _write_copies({*copy_paths[1:], *list_copy_paths(config)[1:]}, consent)
+    _write_copies(config, {*copy_paths[1:], *list_copy_paths(config)[1:]}, consent)
     return settings
 
 
@@ -141,7 +141,7 @@ def _change_consent(config: HospitalConfig, change: Callable[[Consent], Consent]
         if settings != stored_settings:
             _write_settings_file(transaction, directory, settings)
         _write_decisions(transaction, directory, _build_decisions(consent, settings))
-    _write_copies(list_copy_paths(config)[1:], consent)
+    _write_copies(config, list_copy_paths(config)[1:], consent)
 
 
 def pin_decisions(config: HospitalConfig) -> None:
@@ -172,11 +172,17 @@ def _restore_decisions(config: HospitalConfig, stored: Consent, settings: SiteSe
     return date_settings(consent, settings, config.learning.trainer, time.time(), 0.0), settings
 
 
-def _write_copies(paths: Iterable[Path], consent: Consent) -> None:
+def _write_copies(config: HospitalConfig, paths: Iterable[Path], consent: Consent) -> None:
     """The daemon writes every copy too, and logs a failure. This covers a decision while it is stopped."""
+    restrictions = list_restrictions(consent)
     for path in paths:
-        with contextlib.suppress(OSError, PadsumError), open_transaction(path.parent) as transaction:
-            transaction.write_file(path, encode_copy(list_restrictions(consent)))
+        with contextlib.suppress(OSError, PadsumError):
+            # The daemon could not write its ledger into a directory of another user.
+            if restrictions and path.parent.parent.stat().st_uid == config.bundle_directory.stat().st_uid:
+                with act_as_owner(config.bundle_directory):
+                    create_directory(path.parent)
+            with open_transaction(path.parent) as transaction:
+                transaction.write_file(path, encode_copy(restrictions))
 
 
 def _write_settings_file(transaction: Transaction, bundle_directory: Path, settings: SiteSettings) -> None:
