@@ -7,6 +7,8 @@
 **Fix.** The worker looks once for NumPy generators whose seed is from the operating system, which shows in its size. Each fork gives them new entropy before `fit`.
 A generator with the client's own seed repeats, as it does where Flower imports the client for each message.
 
-**What remains.** A `random.Random()` does not record whether it had a seed, and a fixed seed of 96 bits or more counts as none. The manual names the first.
+The state of a `random.Random()` does not show whether it had a seed, so the worker records the calls of `seed` during the import.
 
-**Test.** `test_only_seeded_generators_of_the_import_repeat_their_numbers`.
+**What remains.** A fixed NumPy seed of 96 bits or more counts as none. A `torch.Generator` always counts as seeded: its default seed is a constant, and a call of its `seed()` leaves no trace.
+
+**Tests.** `test_only_seeded_generators_of_the_import_repeat_their_numbers` and `test_only_seeded_python_generators_of_the_import_repeat_their_numbers`.

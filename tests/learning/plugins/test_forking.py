@@ -60,8 +60,6 @@ class SeededClient(NumPyClient):
         return [np.array([self.split_value, random.random(), 0, 0])], 1, {}
 """
 GENERATOR_CLIENT_STATEMENT = """
-generators = np.random.default_rng(), np.random.default_rng(), np.random.RandomState(), np.random.default_rng(42)
-
 class GeneratorClient(NumPyClient):
     def __init__(self, context):
         pass
@@ -121,10 +119,19 @@ def test_python_generator_keeps_its_seed_until_fit(open_trainer):
 
 
 def test_only_seeded_generators_of_the_import_repeat_their_numbers(open_trainer):
-    trainer = open_trainer(GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    statement = "from numpy.random import *\ngenerators = default_rng(), default_rng(), RandomState(), default_rng(42)"
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
     first, second = train_round(trainer, 1), train_round(trainer, 2)
     assert len({*first[:3], *second[:3]}) == 6
     assert first[3] == second[3] == np.float32(np.random.default_rng(42).random())
+
+
+def test_only_seeded_python_generators_of_the_import_repeat_their_numbers(open_trainer):
+    statement = "from random import *\ngenerators = Random(), Random(None), Random(0), Random()\ngenerators[3].seed(0)"
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    assert len({*first[:2], *second[:2]}) == 4
+    assert {*first[2:], *second[2:]} == {float(np.float32(random.Random(0).random()))}
 
 
 @pytest.mark.parametrize("is_suspended", [False, True], ids=["import", "awaited approval"])

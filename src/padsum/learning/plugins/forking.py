@@ -5,9 +5,12 @@ import importlib
 import os
 import random
 import sys
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
+from typing import Any
+from unittest import mock
+from weakref import WeakValueDictionary
 
 import numpy as np
 import psutil
@@ -16,6 +19,24 @@ from padsum.learning.trainer import TrainerError
 
 # NumPy takes 128 bits from the operating system for a generator without a seed.
 _MIN_SYSTEM_ENTROPY = 2**96
+
+# By `id`, since a subclass may be unhashable.
+_unseeded_python_generators: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
+
+
+@contextmanager
+def record_unseeded_generators() -> Iterator[None]:
+    """Record each `random.Random` whose last seed is from the operating system. Its state does not show that."""
+    set_seed = random.Random.seed
+
+    def seed_and_record(generator: random.Random, a: Any = None, version: int = 2) -> None:
+        set_seed(generator, a, version)
+        _unseeded_python_generators.pop(id(generator), None)
+        if a is None:
+            _unseeded_python_generators[id(generator)] = generator
+
+    with mock.patch.object(random.Random, "seed", seed_and_record):
+        yield
 
 
 def preload_libraries() -> None:
@@ -62,6 +83,8 @@ def seed_global_generators(seed: int) -> None:
         torch.manual_seed(seed)
     for generator in _find_unseeded_generators():
         generator.state = type(generator)().state
+    for python_generator in list(_unseeded_python_generators.values()):
+        random.Random.seed(python_generator)
 
 
 @cache

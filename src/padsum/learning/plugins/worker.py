@@ -15,7 +15,7 @@ from typing import Any, Protocol, cast, runtime_checkable
 import msgspec
 import numpy as np
 
-from padsum.learning.plugins.forking import is_fork_safe, preload_libraries, run_forked
+from padsum.learning.plugins.forking import is_fork_safe, preload_libraries, record_unseeded_generators, run_forked
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
@@ -124,7 +124,8 @@ class RequestHandler:
                 pinned_sources.update(sources)
                 sys.path[:] = search_paths or sys.path
                 self._reveals_errors = reveals_errors
-                self._trainer = load_trainer(import_path, context)
+                with record_unseeded_generators():
+                    self._trainer = load_trainer(import_path, context)
                 if hasattr(self._trainer, "configure_batches"):
                     self._trainer.configure_batches(partial(self._send_notice, Progress()), has_cache)
                 if isinstance(self._trainer, StatefulAdapter):
