@@ -67,6 +67,28 @@ def test_budgets_and_consent_hold(first_seed):
         assert JobSimulation(seed).run().counts["saved_rounds"] > 0
 
 
+def test_hospitals_report_no_problem_with_a_job_because_it_was_stopped(monkeypatch):
+    problems, ended_job_ids = set(), set()
+
+    def record_problem(report_readiness, job, *arguments):
+        problems.add(job.updates.problem)
+        return report_readiness(job, *arguments)
+
+    def record_refusal(check_admission, budget, progress, *arguments):
+        if budget.ledger.get_account(progress.job_id).state == "closed":
+            ended_job_ids.add(progress.job_id)
+        check_admission(budget, progress, *arguments)
+
+    wrappers = {
+        "protocol.hospital.participant.JobParticipant.report_readiness": record_problem,
+        f"{BUDGET}.check_admission": record_refusal,
+    }
+    plant_wrappers(monkeypatch, wrappers)
+    JobSimulation(1, fault_kinds=("job_stop",)).run()
+    assert ended_job_ids
+    assert not [problem for problem in problems if "closed its account" in problem]
+
+
 def test_trace_depends_only_on_the_seed():
     assert JobSimulation(1).run().trace_digest == JobSimulation(1).run().trace_digest
 

@@ -424,20 +424,29 @@ class Hospital:
                 self._job_costs[job_id] = costs
                 # Every hospital hears of every start, which changes no account.
                 if costs != SiteCosts():
-                    self._host.synchronize_costs(self._job_costs)
+                    self._synchronize_costs()
                     self._report_site()
             case JobOffer():
                 self._effects += (job or self._add_job(job_id)).handle_offer(message)
             case ModelSnapshot() if job and job.subscription.number is not None:
                 job.subscription.catch_up.add_message(message)
             case JobAccepted() if job and job.subscription.number == message.subscription_number:
-                has_ended = self._job_costs.get(job_id, SiteCosts()).state != "open"
-                effects = yield from job.handle_acceptance(message, has_ended)
+                job.updates.has_job_ended = self._has_job_ended(job_id)
+                effects = yield from job.handle_acceptance(message)
                 self._effects += effects
             case JobRemoved():
                 self._last_models.handle_removal(job_id, self._job_costs.get(job_id, SiteCosts()))
                 if job:
                     self._remove_job(job_id)
+
+    def _synchronize_costs(self, offered_ids: Iterable[str] = ()) -> None:
+        """An account closes before the job's last status arrives, and its refusals are no problem from then on."""
+        for job_id, job in self.jobs.items():
+            job.updates.has_job_ended = self._has_job_ended(job_id)
+        self._host.synchronize_costs(self._job_costs, offered_ids)
+
+    def _has_job_ended(self, job_id: str) -> bool:
+        return self._job_costs.get(job_id, SiteCosts()).state != "open"
 
     def _adopt_roster(self, offered: SignedRoster) -> bool:
         if is_newer := check_successor(self._signed_roster, offered, self._identity.authority_public_key):
@@ -459,7 +468,7 @@ class Hospital:
         self._durable.check_log(acceptance.version_position)
         self._effects += self._rounds.retain_rounds(set(acceptance.active_round_ids))
         self._job_costs = ({} if acceptance.has_all_costs else self._job_costs) | acceptance.job_costs
-        self._host.synchronize_costs(self._job_costs, acceptance.job_ids)
+        self._synchronize_costs(acceptance.job_ids)
         self._last_models.start_session(self._job_costs, acceptance.job_ids)
         for job_id in sorted(self.jobs.keys() - acceptance.job_ids):
             self._remove_job(job_id)

@@ -135,7 +135,7 @@ class JobParticipant:
         self.offer, self._is_running = offer, False
         return [ObserveOffer(offer)]
 
-    def handle_acceptance(self, acceptance: JobAccepted, has_job_ended: bool) -> Steps[list[Effect]]:
+    def handle_acceptance(self, acceptance: JobAccepted) -> Steps[list[Effect]]:
         catch_up, previous_model = self.subscription.catch_up, self.model
         self.versions.check_version(acceptance.version)
         build_model = partial(catch_up.build_model, acceptance, previous_model, self._host.load_model)
@@ -147,7 +147,7 @@ class JobParticipant:
         self.offer, self.acceptance, self._has_sent_statistic = None, acceptance, False
         self._is_running, self._sent_status, self._seen_plan_round_id = acceptance.status == "running", None, 0
         effects += self.end_rounds(acceptance.ended_round_id, max(acceptance.included_round_ids, default=0))
-        self.updates.handle_acceptance(model, acceptance.closed_round_count, has_job_ended)
+        self.updates.handle_acceptance(model, acceptance.closed_round_count)
         is_descendant = previous_model is not None and (not catch_up.snapshot or previous_model.digest == model.digest)
         self.updates.handle_model(model, is_descendant)
         return [*effects, ObserveModel(model, acceptance)]

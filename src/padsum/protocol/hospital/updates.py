@@ -86,7 +86,7 @@ class Updates:
         self._update_ids = update_ids or itertools.count(1)
         self._lineage = 0
         self._retry_delay_s = FIRST_RETRY_S
-        self.is_job_refused = self._has_job_ended = False
+        self.is_job_refused = self.has_job_ended = False
         self._pending_round_id: int | None = None
         self._claimed_round_count, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
@@ -104,14 +104,13 @@ class Updates:
             self._encoder.check_job(model)
         except PadsumError as error:
             # A finished or stopped job needs no update.
-            self.is_job_refused, self.problem = True, "" if model.is_finished or self._has_job_ended else str(error)
+            self.is_job_refused, self.problem = True, "" if model.is_finished or self.has_job_ended else str(error)
         else:
             if self.is_job_refused:
                 self.is_job_refused, self.problem = False, ""
 
-    def handle_acceptance(self, model: Model, closed_round_count: int, has_job_ended: bool) -> None:
+    def handle_acceptance(self, model: Model, closed_round_count: int) -> None:
         self._encoder.restore_attempts(model, closed_round_count)
-        self._has_job_ended = has_job_ended
 
     def get_deadline(self, now: float) -> float:
         """Return the next time at which readiness can change, or a computation start, without any input."""
@@ -165,7 +164,7 @@ class Updates:
         """`result` is the contribution, or the PadsumError that prevented it. The leader learns `now`."""
         update, self._computing = self._computing, None
         if isinstance(result, PadsumError):
-            self.problem, self.retry_at = str(result), now + self._retry_delay_s
+            self.problem, self.retry_at = "" if self.has_job_ended else str(result), now + self._retry_delay_s
             self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_S)
         elif update is not None and update.lineage == self._lineage:
             update.contribution, update.duration_s = result, now - update.started_at
