@@ -3,6 +3,7 @@
 import itertools
 from functools import partial
 
+from padsum.keys.device_peer import PAD_MARGIN_FACTOR
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
@@ -52,4 +53,4 @@ def test_devices_buffer_no_more_for_a_round_than_a_trunk_generates_before_expiry
         for sender_id, holder_id in (link, link[::-1])
     )
     assert buffered_bytes
-    assert buffered_bytes <= trunk.bytes_per_s * (lifetime_s - SETTINGS.stock_lifetime_s)
+    assert PAD_MARGIN_FACTOR * buffered_bytes <= trunk.bytes_per_s * (lifetime_s - SETTINGS.stock_lifetime_s)
