@@ -40,6 +40,20 @@ def test_senders_and_jobs_take_turns_at_hubs_that_cannot_hold_all_their_pads(job
     assert len(counts) == 22 * job_count and min(counts.values()) >= 2
 
 
+@pytest.mark.parametrize("interval_s", [0, 5])
+def test_smaller_jobs_do_not_keep_a_large_one_from_the_memory_of_their_hubs(interval_s):
+    jobs = [
+        create_job("first", 8_000_000, cohort_ids=range(2, 14), round_s=1.0),
+        create_job("second", 8_000_000, cohort_ids=range(2, 14), round_s=1.37),
+        create_job("tiny", 1000, cohort_ids=range(2, 14), interval_s=1),
+        create_job("large", 60_000_000, cohort_ids=range(2, 14), interval_s=interval_s, start_s=5),
+    ]
+    environment = Environment(create_rates(14, rate=1e9), hub_count=2, initial_age_s=10, min_step_s=0.05)
+    counts = Counter(item.job_name for item in run_jobs(jobs, environment, 20) if item.opened_at >= 5)
+    assert min(counts[job.name] for job in jobs) >= 3
+    assert counts["tiny"] >= 14
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_complete_graph_keeps_running_on_the_only_hospitals_without_dead_links_among_them(seed):
     generator, rates = np.random.default_rng(seed), create_rates(18)

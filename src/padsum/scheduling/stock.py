@@ -1,7 +1,7 @@
 """The leader's view of the key stock and rate of every link."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
@@ -16,10 +16,10 @@ from padsum.scheduling.buffers import BufferTable
 from padsum.scheduling.capacity import INDEPENDENT_LINKS, SharedCapacity
 from padsum.scheduling.decisions import Link, LinkStatus
 from padsum.scheduling.group_stock import GroupTable
+from padsum.scheduling.holder_memory import HolderMemory
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 from padsum.scheduling.paced_usage import PacedUsage
 from padsum.scheduling.prices import USAGE_DECAY_FACTOR
-from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES
 from padsum.scheduling.slow_links import LatencyTable
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
@@ -75,8 +75,6 @@ class _Reservation:
     split_pad_bytes: float
     member_ids: Collection[int]
     group_bytes: Mapping[str, float]
-    # By holder ID: the pads that count towards its MAX_UNVERIFIED_PAD_BYTES.
-    unverified_bytes: Mapping[int, int]
     ended_at: float = math.inf
 
     def get_debits(self, hospital_ids: Indexes | int, peer_ids: Indexes, is_split: Mask | None) -> Floats:
@@ -204,6 +202,7 @@ class StockTable:
         self.buffers = BufferTable()
         self.latencies = LatencyTable()
         self.paced_usage = PacedUsage()
+        self.holder_memory = HolderMemory()
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._merged_links = _MergedLinks({})
         self._reported_at: dict[int, float] = {}
@@ -296,14 +295,7 @@ class StockTable:
             known_ids = self._failed_peer_ids.get(hospital_id, np.zeros(0, np.intp))
             self._failed_peer_ids[hospital_id] = np.union1d(known_ids, np.fromiter(peer_ids, np.intp))
 
-    def reserve_round(
-        self,
-        round_id: int,
-        layout: Layout,
-        pad_bytes: int,
-        required_pad_bytes: int = 0,
-        unverified_bytes: Mapping[int, int] = {},
-    ) -> float:
+    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, required_pad_bytes: int = 0) -> float:
         """Debit every link that `layout` uses. Return the time in which all links together generate that much key.
 
         The stock of a split link lacks the overhead of the largest required pads. Smaller pads have relatively more.
@@ -316,9 +308,7 @@ class StockTable:
         max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + min(MAX_OVERHEAD_FRACTION * required_pad_bytes, pad_bytes)
         split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
         group_bytes = self.groups.subtract_pads(lower_ids, higher_ids, pad_bytes)
-        reservation = _Reservation(
-            has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes, unverified_bytes
-        )
+        reservation = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes), layout.member_ids, group_bytes)
         self._reservations[round_id] = reservation
         (links := self._merge_links()).subtract_pads(reservation)
         for hospital_id in layout.member_ids:
@@ -326,20 +316,13 @@ class StockTable:
         total_rate = float(links.rates.sum())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
 
-    def list_full_holders(self, unverified_bytes: Mapping[int, int]) -> list[int]:
-        """Return the holders that would refuse `unverified_bytes` beside those of the active rounds."""
-        total_bytes = Counter(unverified_bytes)
-        for reservation in self._reservations.values() if unverified_bytes else ():
-            if reservation.ended_at == math.inf:
-                total_bytes.update(reservation.unverified_bytes)
-        return [key for key, item in unverified_bytes.items() if max(item, MAX_UNVERIFIED_PAD_BYTES) < total_bytes[key]]
-
     def get_group_debits(self, round_id: int) -> Mapping[str, float]:
         return self._reservations[round_id].group_bytes
 
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""
         self._reservations[round_id].ended_at = now
+        self.holder_memory.remove_round(round_id)
         self._reservations = {
             key: item for key, item in self._reservations.items() if now < item.ended_at + self.max_report_age_s
         }
