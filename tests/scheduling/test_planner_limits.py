@@ -11,6 +11,7 @@ from padsum.masking.layout import Layout, compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.scheduling.capacity import SharedCapacity, Trunk
+from padsum.scheduling.scheduler import MAX_RETRIES_PER_S
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
 from padsum.scheduling.simulation import Environment, SimulatedJob, Simulation
 from tests.scheduling.test_simulated_schedules import create_rates
@@ -52,6 +53,17 @@ def test_smaller_jobs_do_not_keep_a_large_one_from_the_memory_of_their_hubs(inte
     counts = Counter(item.job_name for item in run_jobs(jobs, environment, 20) if item.opened_at >= 5)
     assert min(counts[job.name] for job in jobs) >= 3
     assert counts["tiny"] >= 14
+
+
+def test_jobs_that_wait_for_hubs_share_a_limit_on_their_decisions():
+    jobs = [create_job(str(index), 1000, cohort_ids=range(2, 14)) for index in range(40)]
+    simulation = Simulation(POLICY, RoundSettings(), jobs, Environment(create_rates(14), hub_count=2))
+    simulation.live_at[0] = 1000
+    simulation.run_until(lambda _: simulation.now >= 2)
+    initial_count = simulation.decision_count
+    simulation.run_until(lambda _: simulation.now >= 10)
+    assert simulation.last_wait.reason.startswith("waiting for hubs")
+    assert simulation.decision_count - initial_count <= 10 * MAX_RETRIES_PER_S
 
 
 @pytest.mark.parametrize("seed", range(6))
