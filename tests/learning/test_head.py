@@ -19,6 +19,15 @@ def test_upload_has_the_norm_of_the_values_and_folds_back_with_unchanged_noise(p
     assert head.fold_values(generator.normal(size=(10, len(upload)))).std() == pytest.approx(1, rel=0.05)
 
 
+@pytest.mark.parametrize("chunk_length", [1, 1001, 30_000])
+def test_folded_values_have_the_same_bits_for_any_chunk_length(monkeypatch, chunk_length):
+    head = BuiltinHead(build_job(3, parameter_count=100_003))
+    uploads = np.random.default_rng(0).normal(size=(2, head.upload_length))
+    expected_values = head.fold_values(uploads)
+    monkeypatch.setattr("padsum.learning.head._FOLDED_CHUNK_LENGTH", chunk_length)
+    assert head.fold_values(uploads).tobytes() == expected_values.tobytes()
+
+
 @pytest.mark.parametrize("unit_count", [1, 2, 3, 40])
 @pytest.mark.parametrize("has_equal_units", [True, False])
 def test_logits_follow_the_documented_formula(unit_count, has_equal_units):

@@ -1,5 +1,8 @@
 """A model of the largest size fits every limit on its way. Its arrays are zero, and so take no memory."""
 
+import tracemalloc
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +13,7 @@ from padsum.learning.model import MAX_OVERLAPPING_VALUE_COUNT, GlobalModel, crea
 from padsum.protocol.aggregate import MAX_VALUE_COUNT
 from padsum.protocol.messages import MAX_BLOB_BYTES
 from padsum.transport.connection import MAX_FRAME_BYTES
+from tests.support.learning import advance_model, advance_to, build_job
 
 
 def test_largest_model_fits_a_request_a_blob_and_a_frame():
@@ -32,3 +36,17 @@ def test_rounds_of_a_very_large_model_do_not_overlap(extra_count, can_overlap):
 def test_size_is_that_of_the_serialized_model():
     model = create_model(create_vector_job(100_000))
     assert model.size_bytes == len(model.serialize())
+
+
+@pytest.mark.parametrize("hospital_level", ["label", "off"])
+def test_step_of_the_builtin_head_allocates_only_two_arrays_of_its_size(hospital_level):
+    job = build_job(4, parameter_count=4_000_000, privacy=PrivacySettings(hospital_level=hospital_level))
+    model = advance_to(create_model(job), "training")
+    total = np.zeros(model.task.length, np.int8)
+    tracemalloc.start()
+    try:
+        advance_model(model, total)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 2.5 * model.parameters.nbytes

@@ -20,6 +20,7 @@ from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
 from padsum.learning.whitening import Whitening, compute_row_norms, normalize_rows
 
 BIAS_INPUT: Final = 0.3
+_FOLDED_CHUNK_LENGTH: Final = 2**18
 NEGATIVE_SLOPE: Final = 0.5
 _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _MEAN_SLOPE: Final = (1 + NEGATIVE_SLOPE) / 2
@@ -95,7 +96,7 @@ class BuiltinHead:
 
         With an odd number of units, a logit is an increasing function of that part instead of equal to it.
         """
-        return np.ravel((weights.T / _MEAN_SLOPE).astype(np.float32)[:, :, None] * self.output_weights)
+        return np.ravel((weights.T / _MEAN_SLOPE).astype(np.float32, order="C")[:, :, None] * self.output_weights)
 
     def spread_values(self, values: NDArray[np.floating]) -> FloatArray:
         """Return the upload for `values`, with the same norm. The repeats of each value alternate in sign."""
@@ -106,10 +107,16 @@ class BuiltinHead:
 
     def fold_values(self, uploads: NDArray[np.number]) -> NDArray[np.float64]:
         """Invert `spread_values` along the last axis. Independent noise keeps its deviation."""
-        signed = uploads.astype(np.float64)
-        signed[..., 1::2] *= -1
-        counts = np.diff(self._repeat_starts, append=self.upload_length)
-        values: NDArray[np.float64] = np.add.reduceat(signed, self._repeat_starts, axis=-1) / np.sqrt(counts)
+        bounds, sums = np.append(self._repeat_starts, self.upload_length), []
+        # A chunk has all repeats of its values, so the rounding does not depend on the chunks.
+        value_count = max(_FOLDED_CHUNK_LENGTH // int(bounds[1]), 1)
+        for index in range(0, len(self._repeat_starts), value_count):
+            chunk_bounds = bounds[index : index + value_count + 1]
+            start, stop = chunk_bounds[0], chunk_bounds[-1]
+            signed = uploads[..., start:stop].astype(np.float64)
+            signed[..., 1 - start % 2 :: 2] *= -1
+            sums.append(np.add.reduceat(signed, chunk_bounds[:-1] - start, axis=-1))
+        values: NDArray[np.float64] = np.concatenate(sums, axis=-1) / np.sqrt(np.diff(bounds))
         return values.reshape(*uploads.shape[:-1], *self.value_shape)
 
     @cached_property

@@ -83,10 +83,13 @@ def apply_training(
     whitening = Whitening(read_statistic(arrays, job.feature_count), job.feature_count)
     if job.has_module:
         _step_module(base, changed, values, deviation, whitening)
-    elif job.balances_classes:
-        _solve_head(job, changed, values, deviation, whitening)
+        return changed
+    folded_values = BuiltinHead(job).fold_values(values)
+    del values  # The step allocates another array of this size.
+    if job.balances_classes:
+        _solve_head(job, changed, folded_values, deviation, whitening)
     else:
-        _step_head(base, changed, values, whitening)
+        _step_head(base, changed, folded_values, whitening)
     return changed
 
 
@@ -103,24 +106,25 @@ def _iterate_sum(total: IntegerVector, step: float, control: FloatArray | None) 
         yield chunk, values
 
 
-def _solve_head(job: JobSpec, changed: _Arrays, values: FloatArray, deviation: float, whitening: Whitening) -> None:
+def _solve_head(
+    job: JobSpec, changed: _Arrays, values: NDArray[np.float64], deviation: float, whitening: Whitening
+) -> None:
     head, state = BuiltinHead(job), changed[_SUM_NAME]
     precision = 1 / (deviation * deviation)  # A job update can change the noise.
-    _add_step(state[:-1], _limit_magnitude(head.fold_values(values).ravel() * precision))
+    _add_step(state[:-1], _limit_magnitude(values.ravel() * precision))
     variance = float(state[-1]) * float(state[-1]) + precision / job.block_count
     state[-1] = min(math.sqrt(variance), MAX_MAGNITUDE)
     initial_weights = changed[_INITIAL_NAME].reshape(len(job.labels), -1)
     weights = solve_weights(state[:-1].reshape(head.value_shape), float(state[-1]), initial_weights, whitening)
     matrix = head.expand_linear_weights(np.pad(weights, ((0, 0), (0, 1))))
-    changed["parameters"][head.center_count :] = _limit_magnitude(matrix)
+    changed["parameters"][head.center_count :] = np.clip(matrix, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=matrix)
     if whitening.center.any():  # These weights have no bias, so they need the data's center, not a warm start's.
         changed["parameters"][: head.center_count] = whitening.center
 
 
-def _step_head(base: JobProgress, changed: _Arrays, values: FloatArray, whitening: Whitening) -> None:
+def _step_head(base: JobProgress, changed: _Arrays, gradients: NDArray[np.float64], whitening: Whitening) -> None:
     """Each label's gradient is normalized by itself, so that a rare label learns as fast as a common one."""
     job, head = base.job, BuiltinHead(base.job)
-    gradients = head.fold_values(values)
     norms = np.sqrt(np.square(gradients).sum(axis=1, keepdims=True))
     direction = gradients * (_get_direction_norm(job, _HEAD_STEP_LENGTH) / np.maximum(norms, 1e-30))
     step = optimizers.compute_step(base, _limit_magnitude(direction.ravel()), changed).reshape(head.value_shape)
