@@ -60,7 +60,7 @@ class KeyCapacity:
                 live.check_job(job, interval_s, progress)
             except ConfigError:
                 return demand, (
-                    f"the job can run no round until links are repaired: {dead_count} generate no key, and the others "
+                    f"the job can run no round until more links have key: {dead_count} generate no key, and the others "
                     f"do not suffice for its hospitals with rounds.scheme={self.settings.scheme}"
                 )
         return demand, None if demand is None else self.check_load(demand, other_demands)
