@@ -37,7 +37,6 @@ Each of 18 changes that undid a part of the fixes failed its unit or simulation 
 
 ## Not tried
 
-- A table of one finding and `normal` joins a job with more labels, and counts its cases as negative for those. With `--label`, the import would ask for `--absent`.
 - A rehearsal's first copies may close a real job that has been admitted and has no upload yet.
 - One image without an ID decides whether other split fractions are refused.
 - A spare bundle that 0.5.0 has run with `former_hospital_ids` has no marker until its copy changes.

@@ -46,3 +46,11 @@ def test_finding_of_one_patient_changes_no_unread_row_that_has_every_label(tmp_p
 def test_negation_of_a_label_is_negative_for_only_that_label(tmp_path):
     cells = ["mass", "no mass", "not hernia", "normal"]
     assert align_cells(tmp_path, cells).tolist() == [[1, 0, 0], [0, -1, -1], [-1, 0, -1], [0, 0, 0]]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a table of one finding looks like complete readings")
+def test_case_of_the_only_finding_is_not_negative_for_other_labels(tmp_path):
+    case, normal = align_cells(tmp_path, ["mass", "normal"]).tolist()
+    assert case[0] == 1 and normal[0] == 0
+    with mark_known_issue():
+        assert case[1:] == [-1, -1]
