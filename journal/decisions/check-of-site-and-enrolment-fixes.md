@@ -14,6 +14,8 @@ By a model that did not write the change. The two new fixes are by that model, a
 - A lost `site.toml` permitted no removed trainer, also after `site pause` and `site resume`.
 - In 1,500 trials with 100 to 5,000 patients, a wider or narrower label never looked like shuffled IDs. With 1% of the labels also changed, 10 did.
 - Default linear heads are scaled after a copy, a lazy initialization or a reset.
+- Hospitals of 0.5.0 under new coordinators saved rounds through an enrolment.
+- With new seeds, 8 distributions of scores and 3 noise levels, all 327 intervals of the reliability diagram held.
 
 ## Limits seen
 
@@ -23,4 +25,4 @@ By a model that did not write the change. The two new fixes are by that model, a
 
 ## Only read
 
-The reliability diagram's fit, the count of discarded blobs, the choice between simultaneous admissions, and the simulation's checker. No fault was seen.
+The count of discarded blobs, the choice between simultaneous admissions, and the simulation's checker. No fault was seen.
