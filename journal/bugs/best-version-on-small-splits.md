@@ -14,7 +14,9 @@ All 40 jobs now export their latest version. The cost is in the spoiled jobs, wh
 
 Test: `test_undefined_evaluation_keeps_an_earlier_version_only_on_evidence`. `test_final_rounds_describe_the_best_version_if_the_last_evaluation_is_undefined` had expected the version of round 8 of 40 without any evidence against the later ones; it now has both cases.
 
-## A worse latest version usually wins (open)
+## A worse latest version usually wins (partly fixed)
+
+### First attempt: no change
 
 | Rule, replayed on 24 jobs of 40 hospitals per column: mean test AUC | Ordinary | Spoiled |
 |---|---|---|
@@ -28,7 +30,48 @@ Test: `test_undefined_evaluation_keeps_an_earlier_version_only_on_evidence`. `te
 
 A lower threshold wins back at most 0.02 of the 0.054 that the spoiled jobs lose, and charges every ordinary job for it. The vote adds nothing, since its standard error is 7 hospitals.
 
-No rule on these sums can do much better. A loss of 0.07 is 0.9 standard errors of a difference even in the expected failure's milder case, so rejecting 80% of such versions would also reject 47% of equally good ones. Only a larger
-validation budget or more weight per hospital would help, and both reveal more.
+The conclusion was that no rule on these sums can do much better. That was wrong: it used the AUCs alone, and tried the vote only at 2 standard errors.
 
-Test: `test_worse_version_is_rarely_the_best_on_small_validation_splits`, an expected failure.
+### Second attempt: the AUCs and the vote together, at one standard error
+
+The spoiled jobs above no longer show the case: even the highest learning rate costs only 0.005 of validation AUC. So noise was added to the weights of a default job's last version, or last two,
+until the exact validation AUC had fallen by 0.07. The hospitals' exact vote on such a version is -4 to -5 of 12, and -9 to -15 of 40. That is about as much evidence as the AUCs hold.
+
+Each column has 12 seeded jobs of 60 rounds, and 100 draws of the evaluations' noise and weight factors per job. *Rare* is the synthetic cohort with a prevalence of 5%. The numbers are the exact test AUC of the chosen version.
+
+| Last version degraded | X-rays, 12 hospitals | X-rays, 40 | Rare, 12 | Rare, 40 |
+|---|---|---|---|---|
+| The truly best version | 0.903 | 0.930 | 0.818 | 0.847 |
+| Always the latest | 0.771 | 0.779 | 0.749 | 0.778 |
+| The rule of 0.5.0 | 0.788 | 0.808 | 0.770 | 0.827 |
+| **The new rule** | 0.822 | 0.848 | 0.793 | 0.840 |
+| Share rejected, before and now | 13%, 39% | 19%, 46% | 32%, 65% | 70%, 90% |
+| **Last two degraded**, before and now | 0.779, 0.794 | 0.796, 0.826 | 0.800, 0.842 | 0.846, 0.863 |
+| **None degraded**, before and now | 0.909, 0.908 | 0.930, 0.930 | 0.821, 0.821 | 0.848, 0.848 |
+| Share of those that keep an earlier version | 5%, 16% | 3%, 11% | 4%, 13% | 9%, 20% |
+
+**The fix**, from model format 7 on: a version is also rejected if its AUC and its vote together lose to the best version by one standard error, as a warm start's already had to win. It reads only released sums, so no upload or cost changes.
+A false rejection is cheap, since it mostly keeps the version before. An undefined evaluation overturns such a weak rejection, or an early version would win by default again.
+
+**Cost.** 64 further jobs ran whole with the new rule, at 12 hospitals: X-rays with the default evaluations and with one every third round, the rare label with one every third round, and 14 labels. Six kept an earlier version.
+It was at most 0.003 worse than the latest, and each group's mean was at most 0.0002 lower.
+
+| Also tried, on the X-rays with 12 and 40 hospitals | Last version degraded | None degraded | Why not |
+|---|---|---|---|
+| AUCs and vote at 2 standard errors | 0.791, 0.809 | 0.909, 0.930 | No gain |
+| At 1.5 | 0.810, 0.836 | 0.909, 0.930 | Half the gain |
+| At 1 | 0.836, 0.867 | 0.907, 0.929 | The new rule's model; see below |
+| At 0 | 0.876, 0.915 | 0.898, 0.928 | Costs every small job 0.01 |
+| At 1, against the mean of all accepted evaluations | 0.832, 0.868 | 0.907, 0.929 | No gain: early versions lower that mean |
+| The same without the vote | 0.813, 0.845 | 0.906, 0.929 | Worse |
+| A threshold that grows with the rounds since the best version | 0.851, 0.886 | 0.906, 0.929 | No gain with two degraded versions (0.797, 0.840, against 0.802, 0.846 at 1) |
+| The new rule, with an undefined first evaluation as the best | 0.829, 0.860 | 0.907, 0.929 | Worth doing, but `get_weights` assumes that a best version has a defined evaluation before it |
+
+All rows but the last compare the sums directly, also where an AUC is undefined, and treat the first version as the best. So they gain more than the new rule does.
+
+### What remains (open)
+
+The most powerful test for the last evaluation knows the exact sums of both the good and the degraded version, and weighs the weight, the AUC and the vote by them (Neyman-Pearson). On the X-rays the two are 1.3 deviations of the noise apart with 12 hospitals, and 1.5 with 40.
+If it may reject 16% of good versions, it rejects 61% and 69% of the degraded ones; at 2.3%, it rejects 25% and 33%. So no rule can be reliable there. The new rule's 39% and 46% leave some room, so this is not yet a limit.
+
+Tests: `test_version_is_rejected_if_its_auc_and_vote_lose_by_one_standard_error`. `test_worse_version_is_rejected_on_small_validation_splits`, whose vote is tied, is still an expected failure.

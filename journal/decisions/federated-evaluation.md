@@ -37,7 +37,7 @@ compares the latest and the best version on the same patients, and sends the sig
 | -0.002 | 0% | 100% |
 | +0.005 | 0% | 0% |
 
-With a dozen validation patients per hospital, expect no significant vote, so the latest version wins.
+With a dozen validation patients per hospital, expect no significant vote. Since model format 7, [weaker evidence counts too](../bugs/best-version-on-small-splits.md).
 
 ## Not done
 

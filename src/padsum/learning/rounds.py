@@ -172,20 +172,21 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
 
 
 def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
-    """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse.
+    """The highest of several noisy scores is mostly luck, so the latest version wins unless the evidence is against it.
 
     A warm start is the exception: its initial version stays the best until the evidence favors a later one.
     """
-    latest, highest = progress.evaluations[-1], progress.highest_evaluation
+    latest, highest, best = progress.evaluations[-1], progress.highest_evaluation, progress.best_evaluation
     if not progress.training_count:
         return _set_latest_best(progress, arrays, latest)
     if progress.is_initial_best and highest is not None:
-        return _set_latest_best(progress, arrays, latest) if _is_improvement(latest, highest) else (progress, {})
-    advantage = 0.0 if highest is None else latest.compute_advantage(highest)
-    # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
-    if highest is not None and abs(latest.vote_margin) > _SIGNIFICANT_DEVIATIONS * latest.vote_standard_error:
-        advantage = math.copysign(math.inf, latest.vote_margin)
-    if advantage is not None and advantage < -_SIGNIFICANT_DEVIATIONS:
+        return _set_latest_best(progress, arrays, latest) if _compute_z_score(latest, highest) > 1 else (progress, {})
+    advantage = _compute_advantage(latest, highest)
+    if _is_significantly_worse(advantage):
+        return progress, {}
+    # A false rejection costs only the gain since `best`, so one standard error suffices
+    # (journal/bugs/best-version-on-small-splits.md).
+    if progress.format_version >= 7 and best and advantage != math.inf and _compute_z_score(latest, best) < -1:
         return progress, {}
     if latest.mean_auc is not None and advantage is not None:
         highest = latest if advantage >= 0 else highest
@@ -200,18 +201,37 @@ def _set_latest_best(progress: JobProgress, arrays: Arrays, highest: Evaluation 
     return progress, {"best_parameters": arrays["parameters"]}
 
 
-def _is_improvement(latest: Evaluation, initial: Evaluation) -> bool:
-    """Return whether the AUCs and the vote together favor `latest` by more than one standard error."""
+def _compute_advantage(evaluation: Evaluation, highest: Evaluation | None) -> float | None:
+    """Return by how many standard errors `evaluation` exceeds `highest`, or an infinity after a significant vote."""
+    if highest is None:
+        return 0.0
+    # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
+    if abs(evaluation.vote_margin) > _SIGNIFICANT_DEVIATIONS * evaluation.vote_standard_error:
+        return math.copysign(math.inf, evaluation.vote_margin)
+    return evaluation.compute_advantage(highest)
+
+
+def _is_significantly_worse(advantage: float | None) -> bool:
+    return advantage is not None and advantage < -_SIGNIFICANT_DEVIATIONS
+
+
+def _compute_z_score(latest: Evaluation, best: Evaluation) -> float:
+    """Return by how many standard errors the AUCs and the vote together favor `latest` over `best`."""
     scores = [latest.vote_margin / latest.vote_standard_error] if latest.vote_standard_error else []
-    if (advantage := latest.compute_advantage(initial)) is not None:
+    if (advantage := latest.compute_advantage(best)) is not None:
         scores.append(advantage)
-    return sum(scores) > math.sqrt(len(scores))
+    return sum(scores) / math.sqrt(max(len(scores), 1))
 
 
 def _is_latest_presumed_best(progress: JobProgress) -> bool:
-    """An undefined evaluation is no evidence against a version, but neither overturns a rejection or a final result."""
-    is_previous_best = progress.evaluations[-2:-1] == (progress.best_evaluation,)
-    return is_previous_best and progress.final_evaluation is None
+    """An undefined evaluation is no evidence against a version. It overturns no significant or final result."""
+    earlier, best = progress.evaluations[:-1], progress.best_evaluation
+    if best not in earlier or progress.final_evaluation is not None:
+        return False
+    rejected = earlier[earlier.index(best) + 1 :]
+    if progress.format_version < 7:
+        return not rejected
+    return not any(_is_significantly_worse(_compute_advantage(item, progress.highest_evaluation)) for item in rejected)
 
 
 def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:

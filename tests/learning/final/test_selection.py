@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import encoding, simulation
+from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.model import create_model, load_model
 from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
 from padsum.learning.report.participation import Participation
@@ -51,19 +52,21 @@ def test_votes_resolve_a_difference_far_below_the_noise_of_the_auc(drift, expect
     assert train_model(drift).progress.best_evaluation.round_count == expected_round_count
 
 
-def evaluate_versions(results, generator=None, is_warm_start=False):
-    """Return the model after an evaluation for each (summed weight, AUC), with a tied vote.
+def evaluate_versions(results, generator=None, is_warm_start=False, format_version=7):
+    """Return the model after an evaluation for each (summed weight, AUC, vote margin). The margin defaults to 0.
 
     The noise is that of the default job. Without `generator`, it only scatters the repeats and leaves their sum exact.
     """
     model = create_model(build_job(rounds=60), is_warm_start=is_warm_start)
-    for weight, auc in results:
+    model = model.replace_progress(replace(model.progress, format_version=format_version))
+    for weight, auc, *margins in results:
         model = advance_to(model, "evaluation")
         round_encoding, round_id = model.plan_encoding(10), model.round_count + 1
         quantizer, layout = model.build_quantizer(round_encoding), encoding.build_statistic_layout(model.progress)
         noise = (generator or np.random.default_rng(0)).normal(0, quantizer.noise_deviation, (layout.repeat_count, 3))
         noise -= 0 if generator else noise.mean(axis=0)
-        values = layout.spread_values(np.array([1, 2 * auc - 1, 0]) * weight / np.sqrt(2))
+        label_values = np.array([1, 2 * auc - 1]) * weight / np.sqrt(2)
+        values = layout.spread_values(np.append(label_values, sum(margins) * VOTE_SIZE))
         values += noise.ravel() * np.sign(layout.spread_values(np.ones(3)))
         total = np.rint(values / quantizer.step).astype(np.int32)
         model = model.apply_aggregate(total, RoundSummary(round_id, 12, round_id, round_encoding))
@@ -85,6 +88,36 @@ def test_undefined_evaluation_keeps_an_earlier_version_only_on_evidence(results,
     evaluations = model.progress.evaluations
     assert evaluations[0].mean_auc is not None and evaluations[-1].mean_auc is None
     assert get_weights(model, best=True).round_count == evaluations[expected_index].round_count
+
+
+@pytest.mark.parametrize(
+    ("results", "expected_index", "format6_index"),
+    [
+        ([(30, 0.9), (30, 0.83, -5)], 0, 1),
+        ([(30, 0.9), (5, 0.83, -9)], 0, 1),
+        ([(30, 0.9), (30, 0.83, 5)], 1, 1),
+        ([(30, 0.9), (30, 0.89, -2)], 1, 1),
+        ([(30, 0.9), (30, 0.83, -5), (5, 0.9)], 2, 2),
+        ([(30, 0.9), (30, 0.83, -5), (30, 0.83, -5)], 0, 2),
+        ([(30, 0.9), (30, 0.9, -20), (5, 0.9)], 0, 0),
+        ([(120, 0.9), (120, 0.8, 20)], 1, 1),
+    ],
+    ids=[
+        "AUC and vote agree",
+        "vote without an AUC",
+        "AUC and vote disagree",
+        "within the noise",
+        "undefined after a weak rejection",
+        "rejected twice",
+        "undefined after a significant vote",
+        "significant vote decides",
+    ],
+)
+def test_version_is_rejected_if_its_auc_and_vote_lose_by_one_standard_error(results, expected_index, format6_index):
+    """A loss of 0.07 at twelve hospitals has a vote margin of about -5. Earlier jobs must replay unchanged."""
+    for format_version, index in (7, expected_index), (6, format6_index):
+        progress = evaluate_versions(results, format_version=format_version).progress
+        assert progress.best_evaluation == progress.evaluations[index]
 
 
 @pytest.mark.parametrize(("weight", "is_resolved"), [(30, False), (120, True)])
