@@ -4,7 +4,7 @@ By a model that did not write the change. The runs shared eight cores.
 
 ## Finds
 
-All are fixed, and each has a file in `journal/bugs/`: `round-near-a-trunks-limit-never-opens.md`, `large-job-starved-of-hub-memory.md`, `jobs-without-hubs-kept-the-leader-busy.md`,
+All are fixed but a remainder of the first, and each has a file in `journal/bugs/`: `round-near-a-trunks-limit-never-opens.md`, `large-job-starved-of-hub-memory.md`, `jobs-without-hubs-kept-the-leader-busy.md`,
 `stopped-job-logged-as-an-error.md` and `head-step-exceeded-documented-memory.md`. The warning about dead links also appeared in the devices' first second, so it no longer speaks of a repair.
 
 ## What held
