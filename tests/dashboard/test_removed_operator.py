@@ -9,13 +9,13 @@ import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from padsum.cli.up import start_federation
-from padsum.config.dashboard_tokens import compute_token_digest
+from padsum.config.dashboard_tokens import compute_token_digest, update_operator_token
 from padsum.config.federation import Federation, OperatorSpec
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.dashboard.server import create_application
 from padsum.operations.authority import load_authority
 from padsum.operations.client import OperatorClient
-from padsum.operations.membership import add_operator, remove_member, replace_key
+from padsum.operations.membership import add_operator, describe_token_change, remove_member, replace_key
 from padsum.operations.provision import provision_federation
 from padsum.transport.sessions import apply_roster
 from tests.operations.test_succession import fresh_sessions, rotate, run_command
@@ -136,3 +136,16 @@ async def test_up_prints_a_valid_token_after_a_replacement_of_the_authority(dire
     with pytest.raises(InterruptedError):
         start_federation(directory)
     assert await is_accepted(directory, capsys.readouterr().out.rpartition("#token=")[2].strip())
+
+
+@pytest.mark.parametrize("revoke", [remove_member, replace_key])
+async def test_revocation_of_a_coordinator_ends_the_personal_tokens_that_it_has_received(directory, revoke):
+    remove_member(load_authority(directory), "operator-reader")
+    received_token, previous = read_token(directory, "ada"), load_authority(directory).read_roster().roster
+    revoke(load_authority(directory), "coordinator-1")
+    assert not await is_accepted(directory, received_token)
+    assert not await is_accepted(directory, received_token.replace(".0.", ".9."))
+    assert "Prometheus" in describe_token_change(load_authority(directory), previous, "coordinator-1")
+    assert await is_accepted(directory, token := read_token(directory, "ada"))
+    update_operator_token(config := load_operator_config(directory / "operator-ada"), previous)
+    assert config.load_dashboard_token() == token

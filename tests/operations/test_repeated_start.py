@@ -2,11 +2,14 @@
 
 import asyncio
 import errno
+import threading
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from padsum import api
+from padsum.api.calls import call_coordinators
 from padsum.cli.job import _submit_job
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
@@ -153,3 +156,41 @@ async def test_command_that_is_interrupted_before_its_output_can_be_repeated(con
                 patch.setattr("typer.echo", print_until_hangup)
                 await submit_job()
         assert [await submit_job()] == list(client.jobs)
+
+
+async def test_api_call_that_is_interrupted_after_the_reply_can_be_repeated(config, monkeypatch):
+    def call_coordinators(_, call):
+        submission = asyncio.run_coroutine_threadsafe(call(client), loop).result()
+        if len(client.starts) == 1 and not messages:
+            raise InterruptedError
+        return submission
+
+    async with run_term(MemoryLog()) as control:
+        client, loop, messages = LocalClient(config, control), asyncio.get_running_loop(), []
+        monkeypatch.setattr("padsum.api.federation.call_coordinators", call_coordinators)
+        call_api = partial(asyncio.to_thread, api.start_job, config.bundle_directory, JOB, None, messages.append)
+        with pytest.raises(InterruptedError):
+            await call_api()
+        assert [(await call_api()).job_id] == list(client.jobs)
+        await call_api()
+        assert len(client.jobs) == 2
+
+
+async def test_interrupt_in_a_notebook_cancels_the_call(config, monkeypatch):
+    async def wait_for_reply(_):
+        try:
+            has_begun.set()
+            await asyncio.sleep(20)
+        except asyncio.CancelledError:
+            is_cancelled.set()
+            raise
+
+    def raise_interrupt(_):
+        assert has_begun.wait(20)
+        raise KeyboardInterrupt
+
+    has_begun, is_cancelled = threading.Event(), threading.Event()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("concurrent.futures.Future.result", raise_interrupt)
+        call_coordinators(config.bundle_directory, wait_for_reply)
+    assert is_cancelled.is_set()

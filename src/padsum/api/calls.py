@@ -3,8 +3,8 @@
 import asyncio
 import os
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 from typing import TypeAlias, TypeVar
 
@@ -45,10 +45,23 @@ def _run_with_client(
         async with context as client:
             return await call(client)
 
+    async def run_until_interrupt() -> Result:
+        def cancel_task(_: object) -> None:
+            with suppress(RuntimeError):  # The loop has ended.
+                task.get_loop().call_soon_threadsafe(task.cancel)
+
+        task = asyncio.create_task(run_call())
+        caller_exit.add_done_callback(cancel_task)
+        return await task
+
     if not _is_event_loop_running():
         return asyncio.run(run_call())
+    caller_exit: Future[None] = Future()
     with ThreadPoolExecutor(1) as executor:  # A notebook's thread has an event loop of its own.
-        return executor.submit(asyncio.run, run_call()).result()
+        try:
+            return executor.submit(asyncio.run, run_until_interrupt()).result()
+        finally:
+            caller_exit.set_result(None)
 
 
 def _is_event_loop_running() -> bool:

@@ -13,6 +13,7 @@ from typing import Any, Final
 
 from padsum.api.calls import PathLike, call_coordinators, check_output_path, read_results
 from padsum.api.models import save_model
+from padsum.config.nodes import load_operator_config
 from padsum.config.toml import build_table, convert_table, merge_tables
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.coordinator.requests import JobInfo, NoJobError
@@ -22,11 +23,12 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.plugins.failures import format_advice
 from padsum.learning.progress import JobProgress
-from padsum.learning.weights import Weights
+from padsum.learning.weights import Weights, load_weights
 from padsum.operations import job_list, jobs, results
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.continuation import change_job
 from padsum.operations.job_selection import select_job
+from padsum.operations.submissions import restore_job_id
 from padsum.protocol.log import JobStatus
 from padsum.replication.messages import ReplicationStatus
 
@@ -47,7 +49,18 @@ def start_job(
 ) -> GlobalModel:
     """Sign `job`, start or queue it, and return its first version. A plug-in runs here once, for its parameters."""
     weights = initial_model if isinstance(initial_model, Weights | None) else Path(initial_model)
-    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights, report_warning)).model
+    submissions: list[jobs.Submission] = []
+    try:
+        return call_coordinators(
+            directory,
+            lambda client: jobs.start_job(client, job, weights, report_warning, report_submission=submissions.append),
+        ).model
+    except BaseException:
+        # The caller does not learn of a job that has started, so a repetition must find it.
+        for submission in submissions:
+            loaded = load_weights(weights) if isinstance(weights, Path) else weights
+            restore_job_id(load_operator_config(Path(directory)), job, loaded, submission.model.job_id)
+        raise
 
 
 def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:

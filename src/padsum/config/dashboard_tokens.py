@@ -1,7 +1,8 @@
 """The tokens that open the dashboard.
 
 All bundles begin with one shared token. The roster that revokes an operator's or coordinator's key also revokes that
-token. Each operator then uses a personal one: its own signature, which is valid until its own key is revoked.
+token. Each operator then uses a personal one: its own signature, which is valid until its own key is revoked,
+or that of a coordinator, which may have received it. So it signs how many etcd certificates the roster has revoked.
 """
 
 import base64
@@ -67,17 +68,22 @@ def update_operator_token(config: OperatorConfig, roster: Roster) -> None:
         if is_revoked and roster.cluster_version >= MIN_CLUSTER_VERSION and not config.is_revoked(roster):
             paths = config.credentials
             signer = OperatorSigner(read_certificate(paths.certificate_path), read_private_key(paths.private_key_path))
-            content = base64.urlsafe_b64encode(msgspec.msgpack.encode(signer.sign("dashboard", None))).rstrip(b"=")
+            signature = signer.sign("dashboard", revocation_count := len(roster.revoked_etcd_serials))
+            content = base64.urlsafe_b64encode(msgspec.msgpack.encode(signature)).rstrip(b"=")
             if not token.startswith(PERSONAL_PREFIX):
                 write_durably(config.bundle_directory / FORMER_TOKEN_FILE_NAME, token.encode())
-            write_durably(config.bundle_directory / DASHBOARD_TOKEN_FILE_NAME, PERSONAL_PREFIX.encode() + content)
+            prefix = f"{PERSONAL_PREFIX}{revocation_count}.".encode()
+            write_durably(config.bundle_directory / DASHBOARD_TOKEN_FILE_NAME, prefix + content)
 
 
 def _is_valid_personal_token(token: str, authority_certificate: x509.Certificate, roster: Roster) -> bool:
     try:
-        content = base64.urlsafe_b64decode(token.removeprefix(PERSONAL_PREFIX) + "==")
-        signature = msgspec.msgpack.decode(content, type=OperatorSignature)
-        verify_operator_signature(signature, "dashboard", None, authority_certificate, roster, allows_read_only=True)
-    except (ValueError, msgspec.DecodeError, ProtocolError):
+        count_text, _, content = token.removeprefix(PERSONAL_PREFIX).partition(".")
+        signature = msgspec.msgpack.decode(base64.urlsafe_b64decode(content + "=="), type=OperatorSignature)
+        verify_operator_signature(
+            signature, "dashboard", int(count_text), authority_certificate, roster, allows_read_only=True
+        )
+    except (ValueError, OverflowError, msgspec.DecodeError, ProtocolError):
         return False
-    return True
+    # The token may be from a later roster than this one.
+    return int(count_text) >= len(roster.revoked_etcd_serials)

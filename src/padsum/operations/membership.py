@@ -349,10 +349,12 @@ def describe_token_change(authority: Authority, previous: Roster, name: str) -> 
     roster = authority.read_roster().roster
     if roster.cluster_version < MIN_CLUSTER_VERSION:
         return f"The shared {DASHBOARD_TOKEN_FILE_NAME} stays valid: change it in all bundles and in authority/."
-    if previous.is_revoked(compute_token_digest(authority.dashboard_token)):
+    is_shared = not previous.is_revoked(compute_token_digest(authority.dashboard_token))
+    if not is_shared and len(roster.revoked_etcd_serials) <= len(previous.revoked_etcd_serials):
         return None
+    subject = "The shared" if is_shared else "Every personal"
     return (
-        f"The shared dashboard token is revoked. Each operator's next command writes a personal "
+        f"{subject} dashboard token is revoked. Each operator's next command writes a personal "
         f"{DASHBOARD_TOKEN_FILE_NAME} into its bundle; give one to Prometheus."
     )
 

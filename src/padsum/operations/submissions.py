@@ -33,13 +33,11 @@ def reserve_job_id(
 
     The ID stays recorded if the block raises, unless that is the refusal of a new one.
     """
-    parameter_digest = b"" if weights is None else compute_parameter_digest(weights.parameters)
-    name = compute_digest(encode_canonically(job) + parameter_digest).hex()
+    name = _compute_record_name(job, weights)
     directory, new_id = config.data_directory / SUBMISSIONS_DIRECTORY_NAME, generate_job_id()
     with contextlib.ExitStack() as stack:
         try:
-            if config.bundle_directory.stat().st_uid:
-                check_bundle_owner(config.bundle_directory)
+            _check_owner(config)
             create_directory(directory)
             earlier_path = next((path for path in sorted(directory.glob(f"{name}.*")) if _lock_file(stack, path)), None)
             path = earlier_path or _create_locked_file(stack, directory / f"{name}.{new_id}")
@@ -57,6 +55,25 @@ def reserve_job_id(
             raise
         path.unlink(missing_ok=True)
         sync_directory(directory)
+
+
+def restore_job_id(config: OperatorConfig, job: JobSpec, weights: Weights | None, job_id: str) -> None:
+    """Record `job_id` again for a call that is interrupted after `reserve_job_id`, which warns if it cannot write."""
+    with contextlib.suppress(ConfigError, OSError):
+        _check_owner(config)
+        directory = config.data_directory / SUBMISSIONS_DIRECTORY_NAME
+        (directory / f"{_compute_record_name(job, weights)}.{job_id}").touch()
+        sync_directory(directory)
+
+
+def _compute_record_name(job: JobSpec, weights: Weights | None) -> str:
+    parameter_digest = b"" if weights is None else compute_parameter_digest(weights.parameters)
+    return compute_digest(encode_canonically(job) + parameter_digest).hex()
+
+
+def _check_owner(config: OperatorConfig) -> None:
+    if config.bundle_directory.stat().st_uid:
+        check_bundle_owner(config.bundle_directory)
 
 
 def _lock_file(stack: contextlib.ExitStack, path: Path) -> bool:

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.trainer import TrainerError
 
 pytest.importorskip("flwr")
 
@@ -68,3 +69,18 @@ def test_server_app_that_numbers_its_directories_reuses_none(tmp_path):
         2,
     ]
     assert len(list(tmp_path.rglob("*.outputs"))) >= 2
+
+
+def test_start_does_not_reuse_a_directory_with_the_files_of_an_earlier_run(tmp_path):
+    def describe_model():
+        with closing(IsolatedTrainer(path, replace(CONTEXT, hospital_id=None), 120, reveals_errors=True)) as trainer:
+            trainer.describe_model()
+
+    (result_path := tmp_path / "outputs/result").parent.mkdir()
+    lines = f'    __import__("os").mkdir("{result_path.parent}")\n    open("{result_path}", "w").close()\n'
+    path = write_project(tmp_path, CONFIG_CLIENT, SERVER.replace("    settings =", f"{lines}    settings ="))
+    describe_model()
+    result_path.write_text("earlier")
+    with pytest.raises(TrainerError, match="File exists"):
+        describe_model()
+    assert result_path.read_text() == "earlier"

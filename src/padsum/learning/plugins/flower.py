@@ -209,7 +209,9 @@ def _bind_app(app: ClientApp, project: FlowerProject, context: TrainerContext) -
     def load_instruction() -> TrainInstruction:
         if path:
             return TrainInstruction(_load_arrays(str(path)), configs={"config": run_config})
-        return capture_instruction(server_app, run_config)
+        return capture_instruction(
+            server_app, run_config, is_repeated=context.hospital_id is not None or bool(context.tensors)
+        )
 
     # Only a hospital trains, which changes the strategy's state. Elsewhere the ServerApp runs once.
     get_instruction = cache(load_instruction) if context.hospital_id is None else load_instruction

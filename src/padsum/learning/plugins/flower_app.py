@@ -75,8 +75,8 @@ def _subtract_configs(configs: Configs, other_configs: Configs) -> Configs:
     return {name: values for name, values in differences.items() if values or name not in other_configs}
 
 
-def capture_instruction(server_app: Any, run_config: Mapping[str, Any]) -> TrainInstruction:
-    message, strategy_call = capture_train_message(server_app, run_config)
+def capture_instruction(server_app: Any, run_config: Mapping[str, Any], is_repeated: bool) -> TrainInstruction:
+    message, strategy_call = capture_train_message(server_app, run_config, is_repeated)
     key, arrays = _get_only_arrays(message, "the ServerApp's train message")
     return TrainInstruction(arrays, key, copy_configs(message), message.metadata.message_type, strategy_call)
 

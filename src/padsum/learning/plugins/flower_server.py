@@ -117,7 +117,7 @@ class StrategyCall:
             strategies.append(wrapped)
         limits = [getattr(item, name, 0) for item in strategies for name in ("min_available_nodes", "min_train_nodes")]
         grid = _RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
-        with _replace_server_runtime(permits_existing_directories=True):
+        with _replace_server_runtime(Path.is_dir):
             # An app's own schedule may change the configuration in place. Flower's strategies have none.
             if not all(item.configure_train.__module__.startswith("flwr.") for item in strategies):
                 for server_round in range(self.server_round + 1, last_round):
@@ -129,21 +129,26 @@ def copy_configs(message: Message) -> dict[str, dict[str, Any]]:
     return {name: dict(record) for name, record in message.content.config_records.items()}
 
 
-def capture_train_message(server_app: Any, run_config: Mapping[str, Any]) -> tuple[Message, StrategyCall | None]:
-    """Run `server_app` until it sends its first message. Return that, and the call that made it, if a strategy did."""
+def capture_train_message(
+    server_app: Any, run_config: Mapping[str, Any], is_repeated: bool
+) -> tuple[Message, StrategyCall | None]:
+    """Run `server_app` until it sends its first message. Return that, and the call that made it, if a strategy did.
+
+    `is_repeated` says that it has run for this job before. Otherwise, files in its directory belong to another run.
+    """
     # An app that handles this error chooses another directory, and must not overwrite the files of an earlier run.
     with suppress(FileExistsError):
-        return _run_server_app(server_app, run_config, permits_existing_directories=False)
-    return _run_server_app(server_app, run_config, permits_existing_directories=True)
+        return _run_server_app(server_app, run_config, None)
+    return _run_server_app(server_app, run_config, Path.is_dir if is_repeated else _is_empty_directory)
 
 
 def _run_server_app(
-    server_app: Any, run_config: Mapping[str, Any], *, permits_existing_directories: bool
+    server_app: Any, run_config: Mapping[str, Any], is_reusable: Callable[[Path], bool] | None
 ) -> tuple[Message, StrategyCall | None]:
     context = Context(run_id=0, node_id=0, node_config={}, state=RecordDict(), run_config=dict(run_config))
     calls: list[StrategyCall] = []
     try:
-        with _replace_server_runtime(permits_existing_directories), _record_strategy_calls(calls):
+        with _replace_server_runtime(is_reusable), _record_strategy_calls(calls):
             server_app(_RecordingGrid(), context)
     except _MessageSent as sent:
         return sent.message, next(iter(calls), None)
@@ -183,7 +188,7 @@ def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
 
 
 @contextmanager
-def _replace_server_runtime(permits_existing_directories: bool = False) -> Iterator[None]:
+def _replace_server_runtime(is_reusable: Callable[[Path], bool] | None = None) -> Iterator[None]:
     """Each of the two modules is absent from some of the supported Flower versions."""
     with ExitStack() as stack:
         logger = logging.getLogger("flwr")
@@ -196,9 +201,9 @@ def _replace_server_runtime(permits_existing_directories: bool = False) -> Itera
             strategy_type = pkgutil.resolve_name("flwr.serverapp.strategy:Strategy")
             stack.callback(setattr, strategy_type, "start", strategy_type.start)
             strategy_type.start = _omit_evaluation(strategy_type.start)
-        if permits_existing_directories:
+        if is_reusable:
             stack.callback(setattr, os, "mkdir", os.mkdir)
-            os.mkdir = _permit_existing_directories(os.mkdir)
+            os.mkdir = _permit_existing_directories(os.mkdir, is_reusable)
         yield
 
 
@@ -216,14 +221,20 @@ def _omit_evaluation(start: Callable[..., Any]) -> Callable[..., Any]:
     return start_without_evaluation
 
 
-def _permit_existing_directories(mkdir: Callable[..., None]) -> Callable[..., None]:
+def _is_empty_directory(path: Path) -> bool:
+    return path.is_dir() and not any(path.iterdir())
+
+
+def _permit_existing_directories(
+    mkdir: Callable[..., None], is_reusable: Callable[[Path], bool]
+) -> Callable[..., None]:
     """Under Flower, a ServerApp runs once, and many create a directory for that run. Here it runs before each call."""
 
     def create_directory(path: Any, *arguments: Any, **options: Any) -> None:
         try:
             mkdir(path, *arguments, **options)
         except FileExistsError:
-            if not Path(os.fsdecode(path)).is_dir():
+            if not is_reusable(Path(os.fsdecode(path))):
                 raise
 
     return create_directory
