@@ -13,6 +13,9 @@ Running once at the start was not enough. A hospital must run the `ServerApp` in
 So the first fix made `os.mkdir` accept, while the `ServerApp` runs, an existing directory. A file that it creates exclusively still fails in a hospital's second call.
 
 An independent test, by a model, showed that the permitted directories were too wide: an app that tries `run0`, `run1` and so on overwrote an earlier run's files, even in a dry run.
-Now the app first runs with the real `mkdir`, and again with the permissive one only if it fails with `FileExistsError`. So an app with a fixed directory still writes into an existing one.
+Now the app first runs with the real `mkdir`, and again with the permissive one only if it fails with `FileExistsError`.
+
+A second test, by a model, showed that an app with a fixed directory then still overwrote an earlier run, which Flower's error would have protected. A new job now reuses only an empty directory.
+The cost is Flower's own: such an app cannot start twice in one directory, and a dry run counts. Hospitals and later uses of a started job must run the app again, so they still reuse any.
 
 **Tests.** `tests/learning/plugins/test_flower_server.py`, and `test_nested_trainer_option_overrides_a_nested_one`.

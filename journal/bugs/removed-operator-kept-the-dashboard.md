@@ -15,6 +15,9 @@ An independent test of that fix, by a model, found three gaps on real processes:
 | A copy of the authority from before a change of the token by hand revoked only its outdated one | It read only `authority/` | The same list |
 | `up` printed a revoked token after `authority replace` or an offline removal | It opens no client, which would have written the personal one | It updates the bundle first |
 
-**Cost.** Prometheus needs a new token once. A request with a personal token costs two signature checks.
+A second test, by a model, removed a coordinator: the personal token that it had received still opened the other two. The token depended only on the operator's key.
+It now also signs the number of revoked etcd certificates, and is refused below the roster's. A higher number is valid, so that an operator with an older roster keeps its token.
+
+**Cost.** Prometheus needs a new token once, and after each revocation of a coordinator. A request with a personal token costs two signature checks.
 
 **Test.** `tests/dashboard/test_removed_operator.py`.

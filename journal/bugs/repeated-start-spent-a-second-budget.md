@@ -11,6 +11,9 @@ A lock on the record keeps concurrent starts of equal jobs apart.
 
 The first fix deleted the record at the reply. An independent test, by a model, sent Ctrl-C during the sync of that deletion on a slow disk, and got a second job.
 
+A second test, by a model, got a second job from `api.start_job` in the same way. In a notebook, any interrupt sufficed: the call's thread went on, started the job and deleted the record.
+That thread's task is now cancelled, and the function writes the record again if it raises after the reply. A process that is killed after the deletion is like one that is killed after the return.
+
 **Rejected.** Refusing a job that equals an unfinished one would forbid equal jobs, and miss a short job that has finished meanwhile. My first design sent the same job *number* again.
 But a taken number does not say whether its commit is in progress or has failed, and the ID does.
 

@@ -4,7 +4,7 @@ By a model that did not write the change, on real processes.
 
 ## Found
 
-All are fixed. The same model wrote those fixes, and no other has checked them.
+All are fixed. The same model wrote those fixes, and [another has checked them](check-of-revoked-tokens-and-repeated-starts.md), with the cases that remained.
 
 | Bug | Entry |
 |---|---|
@@ -30,10 +30,3 @@ All are fixed. The same model wrote those fixes, and no other has checked them.
 | `tests/simulation/test_inherited_lateness.py` | As strict as the test of the state machine, and it reads the status. Both cases with a gap fail without the replay |
 | `test_flower_server.py` | As strict: an exclusive file proves the single run. The nested option's test is in `test_jobs.py` |
 | The route pattern in `test_dashboard.py` | Needed, since the page now names its job in the query. No assertion has changed |
-
-## Remaining
-
-- A coordinator whose bundle and backup both precede a revocation accepted the shared token for under a second, until it had the roster.
-- A coordinator sees the personal tokens that are sent to it, and its removal does not end them. This is from reading.
-- While a trunk only keeps some hospitals out of rounds and no round waits, the page names no limit, and shows its links as full.
-- The Python API has no output that could end a start, so its record still ends with the reply.
