@@ -1,3 +1,5 @@
+import logging
+
 import numpy as np
 import pytest
 
@@ -57,3 +59,11 @@ def seeded_noise():
     """Gives each test the same noise, whichever tests have run before it."""
     with seed_noise(np.random.default_rng(1)):
         yield
+
+
+@pytest.fixture(autouse=True)
+def restored_log_level():
+    """`padsum doctor` raises the level of its process, which would hide warnings from a later test's `caplog`."""
+    level = (logger := logging.getLogger("padsum")).level
+    yield
+    logger.setLevel(level)
