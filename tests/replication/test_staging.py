@@ -14,6 +14,7 @@ from padsum.replication.errors import StorageUnavailableError
 from padsum.replication.staging import MIN_STAGED_BYTES
 from padsum.replication.store import ReplicaStore
 from tests.replication.test_store import build_record
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.waiting import wait_until_async
 
 LARGE_BLOB = bytes(MIN_STAGED_BYTES)
@@ -93,6 +94,31 @@ async def test_large_blob_is_committed_after_a_reset_of_the_connections_that_sta
     await leadership.commit(LARGE_START, [LARGE_BLOB])
     await wait_for_copies(cluster)
     assert not peers and stores.count(leader._store) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="repeated resets are taken for a lack of memory")
+async def test_large_blob_is_committed_after_repeated_resets_of_the_connections_that_stage_it(cluster, monkeypatch):
+    async def reset_first_transfers(store, *arguments, stage_blobs=ReplicaStore.stage_blobs):
+        stores.append(store)
+        if store in peers and stores.count(store) <= len(retry_delays_s) + 1:
+            peers[store].staging.close()
+            return
+        await stage_blobs(store, *arguments)
+
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    stores, retry_delays_s, refusal = [], (0.0, 0.0, 0.0), None
+    peers = {cluster.replicas[key]._store: peer for key, peer in cluster.replicas[leader_id]._peers.by_id.items()}
+    monkeypatch.setattr(ReplicaStore, "stage_blobs", reset_first_transfers)
+    monkeypatch.setattr("padsum.replication.leadership.STAGING_RETRY_DELAYS_S", retry_delays_s)
+    try:
+        await leadership.commit(LARGE_START, [LARGE_BLOB])
+    except StorageUnavailableError as error:
+        refusal = str(error)
+    assert refusal is None or "as for lack of memory" in refusal
+    with mark_known_issue():
+        assert refusal is None
+    await wait_for_copies(cluster)
 
 
 async def test_start_that_would_leave_the_disks_full_is_refused(cluster, monkeypatch):
