@@ -11,3 +11,7 @@
 **Cost.** A blob that no majority can take is sent four times, and refused 4 s later.
 
 **Test.** `test_large_blob_is_committed_after_a_reset_of_the_connections_that_stage_it`.
+
+**Still open.** [A later check](../decisions/check-of-key-replies-and-staging.md) reset the connections every 0.2 s for 7 s, and the start failed in two of two runs, with nothing committed. 0.5.0 started the job, also after 12 s.
+More attempts would only move that limit. A failed heartbeat is no reliable sign of a reset, since an idle connection is reopened without an error. A replica would have to report its lack of memory instead of closing the connection, which was not built.
+`test_large_blob_is_committed_after_repeated_resets_of_the_connections_that_stage_it` is the expected failure.
