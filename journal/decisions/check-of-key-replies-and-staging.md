@@ -5,7 +5,7 @@ By a model that did not write the change. On real processes, unless a row says o
 | Subject | Check | Result |
 |---|---|---|
 | Histories under faults | 18 hospitals, 25 jobs, 28 faults and 378 saved rounds | No violation. All 38 planted errors were detected |
-| | A forced recovery, and a stale and a restarted majority; 243 saved rounds | Safety held, liveness did not: the check had itself updated the source files under the running hospitals, which then [refused plug-in jobs](../bugs/installation-under-running-hospital.md), as intended |
+| | A forced recovery, and a stale and a restarted majority; 243 saved rounds | Safety held, liveness did not: the check had itself updated the source files under the running hospitals, which then [refused plug-in jobs](../bugs/installation-under-running-hospital.md), as intended. With unchanged files, the same seed had no violation in 325 saved rounds |
 | The history checker | It now requires a second sender of each `StatisticPart` | Right, and only stricter: an inserted lone or differing part fails, and a shared one passes. A true lone sender would be a false alarm. These histories had no such message |
 | [A reply's request hash](../bugs/reply-to-another-runs-request.md) | 0.5.0's client with a new key server, and the reverse: 1, 2 and 11 links, 1 to 200,000 bytes, and empty deliveries | Equal pads, and no error |
 | | Six hospitals of each release, under a leader and a key server of each; and the case that showed the bug | Both kinds contributed in every phase. The second run got no pad |
