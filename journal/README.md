@@ -40,6 +40,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [storage-per-job](decisions/storage-per-job.md) | Prunes, the job index and recovery for interleaved jobs |
 | | [large-models](decisions/large-models.md) | Models of 100 million parameters |
 | Key delivery | [key-pools](decisions/key-pools.md) | Pools, voiding and silent key servers |
+| | [snapshot-witnesses](decisions/snapshot-witnesses.md) | Who witnesses a draw, so that a resumed snapshot reuses no pad |
 | | [key-delivery-speed](decisions/key-delivery-speed.md) | Batch calls beside the standard ones |
 | | [standard-only-devices](decisions/standard-only-devices.md) | Devices without extensions |
 | | [key-buffering](decisions/key-buffering.md), [key-health-tests](decisions/key-health-tests.md) | Small, slow and stuck devices |
@@ -47,6 +48,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [key-server-sharding](decisions/key-server-sharding.md) | Which server has a link |
 | | [shared-key-pools](decisions/shared-key-pools.md), [buffers-behind-a-trunk](decisions/buffers-behind-a-trunk.md) | Pools that several links share; paced rounds on their buffers |
 | Replication | [replica-recovery](decisions/replica-recovery.md) | Why etcd's data is disposable; witnesses |
+| | [excluded-replica](decisions/excluded-replica.md) | Why an excluded replica does not stand in for a failed voter |
 | | [leader-failure-detection](decisions/leader-failure-detection.md) | Failover without false alarms |
 | | [log-files](decisions/log-files.md) | Segments, blobs, backup and pruning |
 | | [replica-machine](decisions/replica-machine.md), [etcd-versions](decisions/etcd-versions.md) | One state machine without I/O; which etcd |
@@ -98,6 +100,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [declared-key-facts](decisions/declared-key-facts.md), [hubs-in-the-roster](decisions/hubs-in-the-roster.md) | Swap, key age and hubs are stated, not assumed |
 | | [servers-follow-the-roster](decisions/servers-follow-the-roster.md) | How a moved server reaches every node, and its former machine is fenced |
 | | [authority-succession](decisions/authority-succession.md) | Rotating and replacing the authority |
+| | [dashboard-tokens](decisions/dashboard-tokens.md) | Dashboard tokens that end with an operator's key |
 | | [rolling-upgrades](decisions/rolling-upgrades.md) | Upgrades without a common day |
 | | [operators-tools](decisions/operators-tools.md) | The age of a backup, liveness probes, and tests of the alerts |
 | Evidence | [fault-injection](decisions/fault-injection.md), [history-checker](decisions/history-checker.md) | The benchmark and its check |
@@ -130,7 +133,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [repeated-statistic](decisions/repeated-statistic.md) | A lost feature statistic comes from the sites' models, or from the same sum |
 | | [shared-data-sets](decisions/shared-data-sets.md) | Several ledgers in one data set |
 | | [unlisted-findings](decisions/unlisted-findings.md) | Comparing the meaning of labels without reading records |
-| | [check-of-budgets](decisions/check-of-budgets.md), [check-of-calibration-flower-and-import-fixes](decisions/check-of-calibration-flower-and-import-fixes.md), [check-of-imports-and-counts](decisions/check-of-imports-and-counts.md), [check-of-job-log](decisions/check-of-job-log.md), [check-of-models-and-figures](decisions/check-of-models-and-figures.md), [check-of-recovery](decisions/check-of-recovery.md), [check-of-repeats-and-consent](decisions/check-of-repeats-and-consent.md), [check-of-replication](decisions/check-of-replication.md), [check-of-site-decisions](decisions/check-of-site-decisions.md), [check-of-stalls](decisions/check-of-stalls.md) | Checks of the fixes and of changed tests, by models that did not write them |
+| | [check-of-budgets](decisions/check-of-budgets.md), [check-of-calibration-flower-and-import-fixes](decisions/check-of-calibration-flower-and-import-fixes.md), [check-of-dashboard-access-and-operators-commands](decisions/check-of-dashboard-access-and-operators-commands.md), [check-of-figures-and-continuations](decisions/check-of-figures-and-continuations.md), [check-of-imports-and-counts](decisions/check-of-imports-and-counts.md), [check-of-job-log](decisions/check-of-job-log.md), [check-of-key-replies-and-staging](decisions/check-of-key-replies-and-staging.md), [check-of-later-planner-fixes](decisions/check-of-later-planner-fixes.md), [check-of-models-and-figures](decisions/check-of-models-and-figures.md), [check-of-planner-fixes](decisions/check-of-planner-fixes.md), [check-of-recovery](decisions/check-of-recovery.md), [check-of-repeats-and-consent](decisions/check-of-repeats-and-consent.md), [check-of-replication-fixes](decisions/check-of-replication-fixes.md), [check-of-replication](decisions/check-of-replication.md), [check-of-revoked-tokens-and-repeated-starts](decisions/check-of-revoked-tokens-and-repeated-starts.md), [check-of-site-and-enrolment-fixes](decisions/check-of-site-and-enrolment-fixes.md), [check-of-site-decisions](decisions/check-of-site-decisions.md), [check-of-site-settings-and-imports](decisions/check-of-site-settings-and-imports.md), [check-of-snapshots-and-links](decisions/check-of-snapshots-and-links.md), [check-of-stalls](decisions/check-of-stalls.md), [check-of-strict-tests-and-key-replies](decisions/check-of-strict-tests-and-key-replies.md), [check-of-upgrade-and-audit-log](decisions/check-of-upgrade-and-audit-log.md) | Checks of the fixes and of changed tests, by models that did not write them |
 
 ## Switches that are off by default
 
