@@ -1,17 +1,17 @@
-# One connection reset failed the start of a large job
+# Connection resets failed the start of a large job
 
 **Found** by a model that checked the fix for [a lack of memory](replica-exited-without-memory.md), which had caused it. 0.5.0 started the job.
 
-**Symptom.** The connections between the coordinators were reset once while the followers wrote a model of 2 MB. `job start` failed "as for lack of memory".
+**Symptom.** The connections between the coordinators were reset while the followers wrote a model of 2 MB. `job start` failed "as for lack of memory".
 
-**Cause.** The leader refused an entry after one failed transfer to each follower. Before, the append had sent the blob again.
+**Cause.** A replica without the memory for a frame closed the connection, so the leader took each transfer without a reply for a refusal.
 
-**Fix.** It repeats the failed transfers three times. The error's type cannot decide, since a replica without the memory for a frame closes the connection too.
+**What failed.** The first fix repeated the transfers three times. [A later check](../decisions/check-of-key-replies-and-staging.md) reset the connections every 0.2 s for 7 s, and the start failed again.
+More attempts would only have moved that limit. A failed heartbeat is no reliable sign of a reset, since an idle connection is reopened without an error.
 
-**Cost.** A blob that no majority can take is sent four times, and refused 4 s later.
+**Fix.** An RPC server discards a frame that it has no memory for, reads the call ID from its first bytes, and answers with an error. Only such replies, or the leader's own lack of memory, count as refusals.
+The entry is refused after four attempts in which the members that have not refused are no majority. A transfer without a reply is repeated as long as the term lasts, and the log names its error.
 
-**Test.** `test_large_blob_is_committed_after_a_reset_of_the_connections_that_stage_it`.
+**Cost.** A follower of 0.5.0 still closes the connection, as does one whose TLS layer lacks memory. If a majority needs it, that job's change waits and resends its blob every 3 s. Other jobs go on.
 
-**Still open.** [A later check](../decisions/check-of-key-replies-and-staging.md) reset the connections every 0.2 s for 7 s, and the start failed in two of two runs, with nothing committed. 0.5.0 started the job, also after 12 s.
-More attempts would only move that limit. A failed heartbeat is no reliable sign of a reset, since an idle connection is reopened without an error. A replica would have to report its lack of memory instead of closing the connection, which was not built.
-`test_large_blob_is_committed_after_repeated_resets_of_the_connections_that_stage_it` is the expected failure.
+**Tests.** `test_large_blob_is_committed_after_repeated_resets_of_the_connections_that_stage_it` and `test_followers_report_that_they_have_no_memory_for_the_frame_of_a_large_blob`.

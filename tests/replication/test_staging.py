@@ -1,7 +1,9 @@
 """A large blob is replicated ahead of its entry, so that other jobs' entries do not wait for it."""
 
 import asyncio
+import io
 import threading
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +16,6 @@ from padsum.replication.errors import StorageUnavailableError
 from padsum.replication.staging import MIN_STAGED_BYTES
 from padsum.replication.store import ReplicaStore
 from tests.replication.test_store import build_record
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.waiting import wait_until_async
 
 LARGE_BLOB = bytes(MIN_STAGED_BYTES)
@@ -96,29 +97,44 @@ async def test_large_blob_is_committed_after_a_reset_of_the_connections_that_sta
     assert not peers and stores.count(leader._store) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="repeated resets are taken for a lack of memory")
 async def test_large_blob_is_committed_after_repeated_resets_of_the_connections_that_stage_it(cluster, monkeypatch):
     async def reset_first_transfers(store, *arguments, stage_blobs=ReplicaStore.stage_blobs):
         stores.append(store)
-        if store in peers and stores.count(store) <= len(retry_delays_s) + 1:
+        if store in peers and stores.count(store) <= 4 * len(retry_delays_s):
             peers[store].staging.close()
             return
         await stage_blobs(store, *arguments)
 
     await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
-    stores, retry_delays_s, refusal = [], (0.0, 0.0, 0.0), None
+    stores, retry_delays_s = [], (0.0, 0.0, 0.0)
     peers = {cluster.replicas[key]._store: peer for key, peer in cluster.replicas[leader_id]._peers.by_id.items()}
     monkeypatch.setattr(ReplicaStore, "stage_blobs", reset_first_transfers)
     monkeypatch.setattr("padsum.replication.leadership.STAGING_RETRY_DELAYS_S", retry_delays_s)
-    try:
-        await leadership.commit(LARGE_START, [LARGE_BLOB])
-    except StorageUnavailableError as error:
-        refusal = str(error)
-    assert refusal is None or "as for lack of memory" in refusal
-    with mark_known_issue():
-        assert refusal is None
+    await leadership.commit(LARGE_START, [LARGE_BLOB])
     await wait_for_copies(cluster)
+
+
+class LimitedBuffer(io.BytesIO):
+    def write(self, data):
+        if self.tell() + len(data) >= MIN_STAGED_BYTES:
+            raise MemoryError
+        return super().write(data)
+
+
+@pytest.mark.parametrize("stops_follower", [False, True])
+async def test_followers_report_that_they_have_no_memory_for_the_frame_of_a_large_blob(
+    cluster, monkeypatch, stops_follower
+):
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    monkeypatch.setattr("padsum.transport.framing.io", SimpleNamespace(BytesIO=LimitedBuffer))
+    monkeypatch.setattr("padsum.replication.leadership.STAGING_RETRY_DELAYS_S", (0.01, 0.01))
+    if stops_follower:
+        await cluster.stop(next(key for key in cluster.replicas if key != leader_id))
+    with pytest.raises(StorageUnavailableError, match="no memory to receive the request; nothing was committed"):
+        await leadership.commit(LARGE_START, [LARGE_BLOB])
+    await leadership.commit(JobChanged("running", compute_digest(b"a"), True, "a"), [b"a"])
 
 
 async def test_start_that_would_leave_the_disks_full_is_refused(cluster, monkeypatch):

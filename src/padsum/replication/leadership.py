@@ -1,6 +1,8 @@
 """The application's interface to one term of this replica as the leader."""
 
 import asyncio
+import itertools
+import logging
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import Any, Generic, TypeVar
@@ -17,14 +19,15 @@ from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import Report
 from padsum.replication.records import EntryT, StateT
-from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager
+from padsum.replication.staging import MIN_STAGED_BYTES, BlobStager, is_refusal
 from padsum.replication.store import ReplicaStore, get_reserved_bytes
 from padsum.tasks import ConditionNotifier
 
-# A replica that lacks the memory for a transfer may close the connection, which looks like a single reset.
+# Refused transfers are repeated once per delay. The last delay repeats for transfers without a reply.
 STAGING_RETRY_DELAYS_S = (0.25, 1.0, 3.0)
 
 Result = TypeVar("Result")
+logger = logging.getLogger(__name__)
 
 
 class Leadership(Generic[EntryT, StateT]):
@@ -110,34 +113,40 @@ class Leadership(Generic[EntryT, StateT]):
     async def stage_blobs(self, create_entry: Callable[[StateT], EntryT], blobs: tuple[bytes, ...]) -> None:
         """If `blobs` are large, store them at a majority ahead of `propose_entry`, which reports other failures.
 
-        Raise StorageUnavailableError if no majority takes them in several attempts. Their entry would block all others.
+        Raise StorageUnavailableError if so many refuse them that no majority remains. Their entry would block all
+        others. After a failure of the network, wait as long as the term lasts, as an append does.
         """
-        if sum(map(len, blobs)) < MIN_STAGED_BYTES or self.is_lost or self.find_storage_problem(has_blobs=True):
-            return
-        view = self._machine.view
-        members = [item for item in view.reports if item.generation == view.own.generation and item.local.has_space]
-        draft = create_entry(self._store.head_state)
-        staging = self._stager.start_staging(draft, blobs, [item.replica_id for item in members])
 
         def is_interrupted() -> bool:
             return self.is_lost or bool(self.find_storage_problem(has_blobs=True))
 
+        if (size_bytes := sum(map(len, blobs))) < MIN_STAGED_BYTES or is_interrupted():
+            return
+        draft, refusal_count = create_entry(self._store.head_state), 0
+        staging = self._stager.start_staging(draft, blobs, sorted(self._list_staging_ids()))
         try:
-            for delay_s in (*STAGING_RETRY_DELAYS_S, None):
-                await self._staging_changed.wait_until(lambda: staging.has_ended(view.majority) or is_interrupted())
-                failed_ids = staging.list_failed_ids()
-                is_reached = view.quorum.is_reached_by(item for item in members if item.replica_id not in failed_ids)
-                if is_reached or not failed_ids or is_interrupted():
+            for retry_index in itertools.count():
+                await self._staging_changed.wait_until(
+                    lambda: staging.has_ended(self._machine.view.majority) or is_interrupted()
+                )
+                errors, member_ids = staging.collect_errors(), self._list_staging_ids()
+                quorum = self._machine.view.quorum
+                if not errors or quorum.is_reached(member_ids - errors.keys()) or is_interrupted():
                     return
-                if delay_s is not None:
-                    await self._staging_changed.wait_until(is_interrupted, delay_s)
-                    self._stager.start_transfers(staging, draft, blobs, () if is_interrupted() else failed_ids)
+                refusals = {key: error for key, error in errors.items() if is_refusal(error)}
+                refusal_count += bool(refusals) and not quorum.is_reached(member_ids - refusals.keys())
+                if refusal_count > len(STAGING_RETRY_DELAYS_S):
+                    raise StorageUnavailableError(
+                        f"{format_ids('coordinator', refusals)} could not take size_bytes={size_bytes} in "
+                        f"attempt_count={refusal_count}: {refusals[min(refusals)]}; nothing was committed"
+                    )
+                if retry_index == len(STAGING_RETRY_DELAYS_S):
+                    logger.warning("still sending size_bytes=%d to a majority: %s", size_bytes, errors[min(errors)])
+                delay_s = STAGING_RETRY_DELAYS_S[min(retry_index, len(STAGING_RETRY_DELAYS_S) - 1)]
+                await self._staging_changed.wait_until(is_interrupted, delay_s)
+                self._stager.start_transfers(staging, draft, blobs, () if is_interrupted() else errors.keys())
         finally:
             staging.is_awaited = False
-        raise StorageUnavailableError(
-            f"{format_ids('coordinator', failed_ids)} could not take size_bytes={sum(map(len, blobs))} in "
-            f"attempt_count={len(STAGING_RETRY_DELAYS_S) + 1}, as for lack of memory; nothing was committed"
-        )
 
     def require_space_after(self, blobs: Sequence[bytes]) -> None:
         """Raise StorageUnavailableError if large `blobs` would leave no majority whose disks are not full."""
@@ -212,6 +221,11 @@ class Leadership(Generic[EntryT, StateT]):
             task.cancel()
         for future in [item[2] for item in self._commits] + [item[1] for item in self._confirmations]:
             _complete_future(future, self._create_loss_error())
+
+    def _list_staging_ids(self) -> set[int]:
+        view = self._machine.view
+        members = (item for item in view.reports if item.generation == view.own.generation)
+        return {item.replica_id for item in members if item.local.has_space}
 
     def _list_candidates(self, replica_id: int | None) -> list[Report]:
         return [

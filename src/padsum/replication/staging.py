@@ -1,11 +1,10 @@
 """Replicates large blobs before their entry is proposed, so that no other entry waits behind them.
 
 No safety rests on it: a replica acknowledges an entry once the blobs are at their final paths, and an append that
-fails without them is repeated with them. An entry whose blobs no majority can take is not proposed.
+fails without them is repeated with them. An entry is proposed only once a majority has taken its blobs.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +18,7 @@ from padsum.replication.messages import Append, StageBlobs
 from padsum.replication.peers import PeerSet
 from padsum.replication.records import LogRecord
 from padsum.replication.store import AnyStore
+from padsum.transport.rpc import RequestTooLargeError, RpcUnavailableError
 
 # Smaller blobs delay other entries by less than the round trip and the fsync that staging adds to their own.
 MIN_STAGED_BYTES = 2**20
@@ -26,18 +26,28 @@ MIN_STAGED_BYTES = 2**20
 
 @dataclass
 class Staging:
-    """The transfers of one entry's blobs, by replica ID. Each returns whether it has succeeded."""
+    """The transfers of one entry's blobs, by replica ID. Each returns its error, if any."""
 
-    tasks: dict[int, asyncio.Task[bool]]
+    tasks: dict[int, asyncio.Task[PadsumError | None]]
     started_at: float
     is_awaited: bool = True
 
     def has_ended(self, majority: int) -> bool:
-        results = [not task.cancelled() and task.result() for task in self.tasks.values() if task.done()]
+        results = [_has_succeeded(task) for task in self.tasks.values() if task.done()]
         return sum(results) >= majority or len(results) == len(self.tasks)
 
-    def list_failed_ids(self) -> list[int]:
-        return [key for key, task in self.tasks.items() if task.done() and not (task.cancelled() or task.result())]
+    def collect_errors(self) -> dict[int, PadsumError]:
+        ended_tasks = {key: task for key, task in self.tasks.items() if task.done() and not task.cancelled()}
+        return {key: error for key, task in ended_tasks.items() if (error := task.result()) is not None}
+
+
+def is_refusal(error: PadsumError) -> bool:
+    """A transfer without a reply shows nothing about what the replica can take."""
+    return isinstance(error, RequestTooLargeError) or not isinstance(error, RpcUnavailableError)
+
+
+def _has_succeeded(task: asyncio.Task[PadsumError | None]) -> bool:
+    return not task.cancelled() and task.result() is None
 
 
 class BlobStager:
@@ -65,6 +75,7 @@ class BlobStager:
         self, staging: Staging, draft: Any, blobs: tuple[bytes, ...], replica_ids: Collection[int]
     ) -> None:
         """These replace the replicas' earlier transfers in `staging`, which must have ended."""
+        staging.started_at = get_monotonic_time()
         for replica_id in replica_ids:
             task = asyncio.create_task(self._transfer_blobs(replica_id, StageBlobs(draft, blobs)))
             task.add_done_callback(lambda _: self._on_change())
@@ -88,7 +99,7 @@ class BlobStager:
             if staging is not None and (task := staging.tasks.get(replica_id)) is not None:
                 await asyncio.wait([task])
                 del staging.tasks[replica_id]
-                staged_digests.update(digests if not task.cancelled() and task.result() else ())
+                staged_digests.update(digests if _has_succeeded(task) else ())
         return staged_digests
 
     async def omit_staged_blobs(self, replica_id: int, request: Append[Any]) -> Append[Any]:
@@ -97,14 +108,17 @@ class BlobStager:
         blobs = zip(self._store.list_blob_digests(request.records), request.blobs, strict=True)
         return replace(request, blobs=tuple(b"" if digest in staged_digests else data for digest, data in blobs))
 
-    async def _transfer_blobs(self, replica_id: int, request: StageBlobs[Any]) -> bool:
+    async def _transfer_blobs(self, replica_id: int, request: StageBlobs[Any]) -> PadsumError | None:
         peer = self._peers.by_id.get(replica_id)
         transfer: Awaitable[None] = (
             self._store.stage_blobs(request.draft, request.blobs)
             if peer is None
             else peer.call(request, type(None), is_staging=True)
         )
-        with contextlib.suppress(PadsumError):
+        try:
             await transfer
-            return True
-        return False
+        except PadsumError as error:
+            # Its traceback would keep the encoded request in memory.
+            error.__context__ = error.__cause__ = None
+            return error.with_traceback(None)
+        return None

@@ -12,6 +12,7 @@ import msgspec
 from padsum.encoding import encode_to_buffer
 from padsum.errors import PadsumError
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
+from padsum.transport.framing import TruncatedFrame
 from padsum.transport.tls import Address, Identity
 
 MAX_CONCURRENT_REQUESTS = 64
@@ -43,6 +44,10 @@ class AccessDeniedError(RemoteError):
 
 class RpcUnavailableError(PadsumError):
     """The peer did not reply. It may or may not have executed the request."""
+
+
+class RequestTooLargeError(RpcUnavailableError):
+    """This process has no memory to send the request."""
 
 
 class _Error(msgspec.Struct, array_like=True):
@@ -110,7 +115,7 @@ class RpcClient:
         except ConnectionClosedError as error:
             raise RpcUnavailableError(str(error) if connection is None else f"{self.peer}: {error}") from None
         except MemoryError:
-            raise RpcUnavailableError(f"no memory for a request to {self.peer}") from None
+            raise RequestTooLargeError(f"no memory for a request to {self.peer}") from None
         if envelope.error is not None:
             raise _ERROR_TYPES.get(envelope.error.type_name, RemoteError)(envelope.error.message)
         try:
@@ -195,6 +200,14 @@ def _encode_reply(call_id: int, reply: object) -> bytearray:
         raise PadsumError("the request has been carried out, but there is no memory for its reply") from None
 
 
+def _decode_call_id(frame: TruncatedFrame) -> int:
+    """An envelope starts with an array header of one byte and the call ID, which takes up to nine."""
+    for end in range(2, 10):
+        with contextlib.suppress(msgspec.DecodeError):
+            return msgspec.msgpack.decode(frame[1:end], type=int)
+    return msgspec.msgpack.decode(frame[1:10], type=int)
+
+
 async def serve_requests(
     connection: Connection, request_type: Any, handle_request: Callable[[Any], Awaitable[object]]
 ) -> None:
@@ -202,19 +215,29 @@ async def serve_requests(
     decoder = msgspec.msgpack.Decoder(request_type)
     slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
     running_calls: set[asyncio.Task[None]] = set()
+    # A closed connection would not tell the caller a lack of memory from a fault of the network.
+    connection.framing.accepts_truncated_frames = True
 
-    async def answer_call(envelope: _Envelope) -> None:
+    async def receive_call() -> tuple[int, msgspec.Raw | None]:
+        if isinstance(frame := await connection.receive(), TruncatedFrame):
+            return _decode_call_id(frame), None
+        envelope = _envelope_decoder.decode(frame)
+        return envelope.call_id, envelope.content
+
+    async def answer_call(call_id: int, content: msgspec.Raw | None) -> None:
         try:
+            if content is None:
+                raise PadsumError("no memory to receive the request")
             try:
-                request = decoder.decode(envelope.content)
+                request = decoder.decode(content)
             except _DECODE_ERRORS as error:
                 raise PadsumError(f"malformed request: {error}") from None
             except MemoryError:
-                raise PadsumError(f"no memory for a request of size_bytes={len(envelope.content)}") from None
-            frame = _encode_reply(envelope.call_id, await handle_request(request))
+                raise PadsumError(f"no memory for a request of size_bytes={len(content)}") from None
+            frame = _encode_reply(call_id, await handle_request(request))
             await connection.send_when_writable(frame)
         except PadsumError as error:
-            connection.send(msgspec.msgpack.encode((envelope.call_id, _Error(type(error).__name__, str(error)), None)))
+            connection.send(msgspec.msgpack.encode((call_id, _Error(type(error).__name__, str(error)), None)))
         finally:
             slots.release()
 
@@ -230,7 +253,7 @@ async def serve_requests(
         with contextlib.suppress(ConnectionClosedError, MemoryError, *_DECODE_ERRORS):
             while True:
                 await slots.acquire()
-                call = calls.create_task(answer_call(_envelope_decoder.decode(await connection.receive())))
+                call = calls.create_task(answer_call(*await receive_call()))
                 running_calls.add(call)
                 call.add_done_callback(running_calls.discard)
         keepalives.cancel()
