@@ -1,13 +1,9 @@
 """A trunk that delays no round, because the rounds go on without the hospitals behind it."""
 
-import pytest
-
 from tests.cluster.test_job_selection import start_job
 from tests.support.cluster import start_cluster
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a round that waits for key names a group")
 def test_status_names_a_trunk_that_keeps_hospitals_out_of_rounds(tmp_path):
     trunk = {"side_a": list(range(12)), "side_b": [12], "bytes_per_s": 1}
     with start_cluster(tmp_path, {"hospital_count": 13, "job": None, "key": {"trunk": [trunk]}}) as cluster:
@@ -15,5 +11,4 @@ def test_status_names_a_trunk_that_keeps_hospitals_out_of_rounds(tmp_path):
         start_job(cluster, "paced", "rounds=100000", "interval_s=1")
         status = cluster.wait_for_status(lambda status: status.saved_round_count >= 5, "five rounds are saved")
     assert status.hospitals[12].missed_round_count >= 3
-    with mark_known_issue():
-        assert [group.name for group in status.limiting_groups] == ["trunk 1"]
+    assert [group.name for group in status.limiting_groups] == ["trunk 1"]

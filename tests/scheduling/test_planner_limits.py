@@ -77,6 +77,24 @@ def test_complete_graph_keeps_running_on_the_only_hospitals_without_dead_links_a
     assert len(rounds) >= 10
 
 
+@pytest.mark.parametrize(("bytes_per_s", "has_dead_links"), [(1, False), (100, False), (10**6, False), (10**6, True)])
+def test_trunk_is_named_only_if_it_keeps_a_hospital_out_of_paced_rounds(bytes_per_s, has_dead_links):
+    rates = create_rates(16)
+    if has_dead_links:
+        rates[15] = rates[:, 15] = 0
+    environment = Environment(rates, capacity=SharedCapacity(trunks=(Trunk(tuple(range(15)), (15,), bytes_per_s),)))
+    simulation = Simulation(POLICY, RoundSettings(), [create_job("job", 5000, interval_s=10)], environment)
+    simulation.run_until(lambda _: len(simulation.rounds) >= 12)
+    network = simulation.scheduler.get_network(range(16), simulation.now)
+
+    is_scarce = bytes_per_s < 10**6
+    assert any(15 not in each.layout.contributor_ids for each in simulation.rounds[-4:]) == (
+        is_scarce or has_dead_links
+    )
+    assert len(simulation.scheduler.list_excluding_groups(network, simulation.now)) == is_scarce
+    assert simulation.scheduler.list_excluding_groups(network, simulation.now + 3600) == []
+
+
 def test_only_a_trunk_that_a_delayed_round_uses_limits_it_and_its_links():
     trunk = Trunk(tuple(range(12)), tuple(range(12, 24)), 5000)
     environment = Environment(create_rates(24), capacity=SharedCapacity(trunks=(trunk,)))

@@ -75,6 +75,10 @@ def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     pad_bytes = scheduler.required_pad_bytes
     summary = summarize_links(network, pad_bytes, tuple(scheduler.get_excluded_hospitals(now)))
     limiting_groups = network.list_limiting_groups(_list_delayed_layouts(leader, now))
+    for key, job in leader.jobs.items():
+        if leader.state.get_job(key).is_running:
+            excluding_groups = job.scheduler.list_excluding_groups(network, now)
+            limiting_groups += [group for group in excluding_groups if group not in limiting_groups]
     groups = tuple(GroupStatus(item.name, item.description, item.bytes_per_s) for item in limiting_groups)
     expires_at = now + CACHE_S_PER_MATRIX_CELL * network.rates.size
     return LinkAnalysis(leader.term, expires_at, divide_groups(network, limiting_groups), pad_bytes, summary, groups)
