@@ -201,21 +201,40 @@ def test_stricter_settings_return_to_an_old_bundle_until_they_are_undone(
     assert summarize_settings(monitor.settings) == (False, 11, True, ["kept", "children"])
 
 
-@pytest.mark.parametrize("has_later_command", [False, True])
-def test_lost_settings_file_undoes_no_removal_of_a_trainer(config, tmp_path, has_later_command):
+COMMANDS_WITHOUT_SETTINGS_FILE = {
+    "none": lambda _: None,
+    "pause": lambda config: commands.set_state(config, "paused"),
+    "dated setting": lambda config: commands.update_settings(config, lambda _: {"min_cohort_size": 24}),
+    "other setting": lambda config: commands.change_settings(config.bundle_directory, training_workers=4),
+}
+
+
+@pytest.mark.parametrize("command_name", COMMANDS_WITHOUT_SETTINGS_FILE)
+def test_lost_settings_file_undoes_no_removal_and_adds_none(config, tmp_path, monkeypatch, command_name):
+    monkeypatch.setattr(commands, "load_hospital_config", lambda _: config)
     (path := config.bundle_directory / SETTINGS_FILE_NAME).write_text(LENIENT_SETTINGS)
     shutil.copytree(config.bundle_directory, tmp_path / "backup")
     restrict_by_commands(config)
     path.unlink()
+    COMMANDS_WITHOUT_SETTINGS_FILE[command_name](config)
     commands.pin_decisions(config)
-    if has_later_command:
-        commands.update_settings(config, lambda _: {"min_cohort_size": 24})
+    Site(config).consent.store_copies()
     assert summarize_settings(Site(config).consent.settings) == (True, 24, False, [])
 
     shutil.rmtree(config.bundle_directory)
     shutil.copytree(tmp_path / "backup", config.bundle_directory)
-    expected_names = [] if has_later_command else ["kept"]
-    assert summarize_settings(Site(config).consent.settings) == (True, 24, False, expected_names)
+    assert summarize_settings(Site(config).consent.settings) == (True, 24, False, ["kept"])
+
+
+def test_data_set_that_has_returned_with_the_settings_file_can_be_removed(config, tmp_path):
+    edit_settings(config, LENIENT_SETTINGS)
+    shutil.copytree(config.bundle_directory, tmp_path / "backup")
+    (config.bundle_directory / SETTINGS_FILE_NAME).unlink()
+    commands.update_settings(config, lambda _: {"min_cohort_size": 24})
+    edit_settings(config, LENIENT_SETTINGS)
+    site_resources.remove_dataset(config, "children")
+    shutil.copytree(tmp_path / "backup", config.bundle_directory, dirs_exist_ok=True)
+    assert list(Site(config).consent.settings.datasets) == ["kept"]
 
 
 def test_removed_data_set_has_the_only_copy_of_its_removal(config, tmp_path):
@@ -275,7 +294,7 @@ def test_later_job_repeats_no_upload_that_the_site_has_withdrawn(config, tmp_pat
     site, key = Site(config), MODEL.statistic_key
     release = Release(b"first", 12, Policy(1, 11), b"encoding", 0, pack_ids(range(12)))
     site.statistics.prepare_upload(key, "earlier")
-    site.statistics.begin_upload(key, release.plan_hash)
+    site.statistics.begin_upload(key, release.plan_hash, "1")
     site.statistics.store_upload(StoredUpload(release, bytes(8), "earlier", "research"))
     site, release = Site(config), release.close_list(range(12))
     site.has_dataset = lambda name: name in site.consent.settings.datasets

@@ -59,7 +59,7 @@ class RecordingEncoder(Encoder):
         return float(self.record.can_upload(KEY) or not model.is_release())
 
     def encode_release(self, contribution, model, plan):
-        self.record.begin_upload(KEY, plan.plan_hash)
+        self.record.begin_upload(KEY, plan.plan_hash, "1")
         return self.encode(contribution)
 
     def describe_release(self, model):

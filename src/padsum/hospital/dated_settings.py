@@ -17,16 +17,20 @@ _APPROVAL_SUBJECT: Final = f"{SETTING_PREFIX}require_approval"
 _COHORT_PREFIX: Final = f"{SETTING_PREFIX}min_cohort_size="
 _DATASET_PREFIX: Final = f"{SETTING_PREFIX}dataset="
 _TRAINER_PREFIX: Final = f"{SETTING_PREFIX}trainer="
+# The `approval_code` of a data set or trainer that the settings lack only because site.toml was lost.
+_LOST_CODE: Final = "lost"
 
 
 def date_settings(
     consent: Consent, settings: SiteSettings, default_trainer: str, restriction_time: float, permission_time: float
 ) -> Consent:
     """Add a decision for each subject on which `settings` differ from its last one."""
+    last_decisions = {item.job_id: item for item in consent.decisions if item.job_id.startswith(SETTING_PREFIX)}
     last_approvals = {_build_subject(_TRAINER_PREFIX, default_trainer): True}
-    last_approvals |= {
-        item.job_id: item.is_approved for item in consent.decisions if item.job_id.startswith(SETTING_PREFIX)
-    }
+    last_approvals |= {key: item.is_approved for key, item in last_decisions.items()}
+    # Their absence is no removal, and their return is a new permission.
+    lost_subjects = {key for key, item in last_decisions.items() if item.approval_code == _LOST_CODE}
+    last_approvals = {key: value for key, value in last_approvals.items() if key not in lost_subjects}
     approvals = {subject: not subject.startswith((_DATASET_PREFIX, _TRAINER_PREFIX)) for subject in last_approvals}
     approvals |= {_build_subject(_DATASET_PREFIX, name): True for name in settings.datasets}
     approvals |= {_build_subject(_TRAINER_PREFIX, name): True for name in settings.get_trainers(default_trainer)}
@@ -40,6 +44,17 @@ def date_settings(
         if is_approved != last_approvals.get(subject)
     )
     return replace(consent, decisions=(*consent.decisions, *changes))
+
+
+def mark_lost_settings(consent: Consent, settings: SiteSettings, default_trainer: str) -> Consent:
+    """Keep the permitted data sets and trainers that `settings` lack, after a loss of site.toml, from being removed."""
+    changes = date_settings(consent, settings, default_trainer, 0.0, 0.0).decisions[len(consent.decisions) :]
+    marks = (
+        replace(item, approval_code=_LOST_CODE, is_approved=True)
+        for item in changes
+        if not item.is_approved and item.job_id.startswith((_DATASET_PREFIX, _TRAINER_PREFIX))
+    )
+    return replace(consent, decisions=(*consent.decisions, *marks))
 
 
 def restrict_settings(settings: SiteSettings, default_trainer: str, subjects: Collection[str]) -> SiteSettings:

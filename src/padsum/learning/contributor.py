@@ -226,7 +226,7 @@ class Contributor:
             self._budget.charge_upload(progress, 1.0)
             return symbols
         if model.is_release(round_encoding):
-            self.site.statistics.begin_upload(progress.statistic_key, plan_hash)
+            self.site.statistics.begin_upload(progress.statistic_key, plan_hash, progress.job_id)
             self._budget.charge_upload(progress, 1.0)
             return noise.quantize_values(quantizer, encoding.build_statistic_layout(progress).spread_values(values))
         if (weight_limit := encoding.get_weight_limit(round_encoding)) == PROBE_LIMIT or progress.kind == "centering":

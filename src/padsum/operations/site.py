@@ -31,7 +31,7 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.hospital.consent import compute_statistic_code
 from padsum.hospital.daemon_port import find_daemon_port
-from padsum.hospital.dated_settings import DATED_KEYS, date_settings
+from padsum.hospital.dated_settings import DATED_KEYS, date_settings, mark_lost_settings
 from padsum.hospital.restrictions import (
     date_state,
     encode_copy,
@@ -106,7 +106,11 @@ def write_settings(transaction: Transaction, bundle_directory: Path, changes: di
 def change_settings(bundle_directory: Path, **changes: Any) -> None:
     """A value of None in `changes` leaves its key as it is."""
     changes = {key: value for key, value in changes.items() if value is not None}
-    if changes.keys() & DATED_KEYS:
+    # A new site.toml must have the dated restrictions, since it would otherwise count as an edit that undoes them.
+    is_file_lost = path_exists(bundle_directory / DECISIONS_FILE_NAME) and not path_exists(
+        bundle_directory / SETTINGS_FILE_NAME
+    )
+    if changes.keys() & DATED_KEYS or (changes and is_file_lost):
         update_settings(load_hospital_config(bundle_directory), lambda _: changes)
         return
     with open_transaction(bundle_directory) as transaction:
@@ -119,6 +123,7 @@ def update_settings(config: HospitalConfig, build_changes: Callable[[SiteSetting
     copy_paths = list_copy_paths(config)
     with open_transaction(directory := config.bundle_directory) as transaction:
         consent, settings = _restore_decisions(config, read_consent(directory), read_site_settings(directory))
+        consent = _record_lost_settings(config, consent, settings)
         settings = SiteSettings(**msgspec.structs.asdict(settings) | build_changes(settings))
         consent = date_settings(consent, settings, config.learning.trainer, now := time.time(), now)
         _write_settings_file(transaction, directory, settings)
@@ -139,6 +144,7 @@ def _change_consent(config: HospitalConfig, change: Callable[[Consent], Consent]
         consent, settings = _restore_decisions(config, stored_consent, stored_settings)
         consent = date_state(change(date_state(consent, 0.0)), time.time())
         if settings != stored_settings:
+            consent = _record_lost_settings(config, consent, settings)
             _write_settings_file(transaction, directory, settings)
         _write_decisions(transaction, directory, _build_decisions(consent, settings))
     _write_copies(config, list_copy_paths(config)[1:], consent)
@@ -170,6 +176,13 @@ def _restore_decisions(config: HospitalConfig, stored: Consent, settings: SiteSe
     if not path_exists(config.bundle_directory / SETTINGS_FILE_NAME):  # Its loss is no edit.
         return consent, settings
     return date_settings(consent, settings, config.learning.trainer, time.time(), 0.0), settings
+
+
+def _record_lost_settings(config: HospitalConfig, consent: Consent, settings: SiteSettings) -> Consent:
+    """Call this before site.toml is written. What only a lost one had would otherwise count as removed."""
+    if path_exists(config.bundle_directory / SETTINGS_FILE_NAME):
+        return consent
+    return mark_lost_settings(consent, settings, config.learning.trainer)
 
 
 def _write_copies(config: HospitalConfig, paths: Iterable[Path], consent: Consent) -> None:

@@ -18,22 +18,22 @@ def open_record(directory, key=KEY, job_id="1"):
 
 
 def test_a_release_survives_restarts_and_covers_only_its_own_key(tmp_path):
-    open_record(tmp_path).begin_upload(KEY, b"lost before Close")
+    open_record(tmp_path).begin_upload(KEY, b"lost before Close", "1")
     record = open_record(tmp_path)
-    record.begin_upload(KEY, b"plan")
+    record.begin_upload(KEY, b"plan", "1")
     for _ in range(2):  # A new leader repeats the Close.
         record.record_release(b"plan")
     for later_record in (record, open_record(tmp_path, job_id="2")):
         with pytest.raises(PadsumError, match="already contributed"):
-            later_record.begin_upload(KEY, b"another plan")
+            later_record.begin_upload(KEY, b"another plan", "1")
     assert open_record(tmp_path, "default/other").can_upload("default/other")
     assert read_contributions(tmp_path)[KEY] == StatisticContribution("1", is_released=True)
 
 
 def test_only_the_last_upload_can_be_confirmed(tmp_path):
     record = open_record(tmp_path)
-    record.begin_upload(KEY, b"first")
-    record.begin_upload(KEY, b"second")
+    record.begin_upload(KEY, b"first", "1")
+    record.begin_upload(KEY, b"second", "1")
     with pytest.raises(PadsumError, match="last upload"):
         record.record_release(b"first")
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
-from padsum.learning.feature_statistic.record import RECORD_NAME, StatisticRecord
+from padsum.learning.feature_statistic.record import RECORD_NAME, StatisticRecord, read_contributions
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import ModelError, create_model, load_model
 from padsum.masking.id_sets import pack_ids
@@ -132,3 +132,16 @@ def test_job_of_the_previous_format_neither_stores_nor_repeats(tmp_path, first_r
     assert b'"format_version":1' in (directory / RECORD_NAME).read_bytes()
     with pytest.raises(ModelError, match="cannot repeat"):
         model.repeat_release(first_round[2])
+
+
+@pytest.mark.parametrize("prepares_before_upload", [False, True])
+def test_record_names_the_job_of_the_release_and_not_a_concurrent_one(tmp_path, prepares_before_upload):
+    site, model, other = start_site(tmp_path), create_model(build_job()), create_model(build_job())
+    contribution, plan, record = site.compute(model), build_plan(model, 1), site.site.statistics
+    if prepares_before_upload:
+        record.prepare_upload(other.statistic_key, other.job_id)
+    site.encode_release(contribution, model, plan)
+    if not prepares_before_upload:
+        record.prepare_upload(other.statistic_key, other.job_id)
+    record.record_release(plan.plan_hash, LISTED_IDS)
+    assert read_contributions(tmp_path)[model.statistic_key].job_id == model.job_id

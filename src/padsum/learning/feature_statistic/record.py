@@ -81,8 +81,8 @@ class StatisticRecord:
         # By statistic key. All cover only the statistics that this process has prepared.
         self._contributions: dict[str, StatisticContribution] = {}
         self._statistics: dict[str, bytes] = {}
-        # The hash of the last upload's plan, with the job and the release if that is a repeat.
-        self._last_plans: dict[str, tuple[bytes, tuple[str, Release] | None]] = {}
+        # The hash of the last upload's plan, its job, and the release if that is a repeat.
+        self._last_plans: dict[str, tuple[bytes, str, Release | None]] = {}
         self._failed_keys: set[str] = set()
 
     def prepare_upload(self, key: str, job_id: str) -> None:
@@ -122,13 +122,13 @@ class StatisticRecord:
         """Return the published result of this site's release, or no bytes if its models lack that."""
         return self._statistics.get(key, b"") if self._is_approved(key) else b""
 
-    def begin_upload(self, key: str, plan_hash: bytes) -> None:
+    def begin_upload(self, key: str, plan_hash: bytes, job_id: str) -> None:
         """From now on, this site confirms the list of no earlier plan, and repeats no earlier upload."""
         with self._lock:
             self._check_upload(key, None)
             if self._contributions[key].upload:
                 self._replace_upload(key, UNSET)
-            self._last_plans[key] = plan_hash, None
+            self._last_plans[key] = plan_hash, job_id, None
 
     def store_upload(self, upload: StoredUpload) -> None:
         """Call this after `begin_upload`, and send nothing if it raises."""
@@ -139,17 +139,17 @@ class StatisticRecord:
         """Like `begin_upload`, and return the integers of this site's upload in `release`."""
         with self._lock:
             self._check_upload(key, release)
-            self._last_plans[key], upload = (plan_hash, (job_id, release)), self._contributions[key].upload
+            self._last_plans[key], upload = (plan_hash, job_id, release), self._contributions[key].upload
             return np.frombuffer(upload.symbols if upload else b"", np.int8).copy()
 
     def record_release(self, plan_hash: bytes, participant_ids: Collection[int] = ()) -> None:
         """Call this before the confirmation of the plan's list is sent, and send none if it raises."""
         with self._lock:
-            repeat, previous = self._last_plans[key := self._find_key(plan_hash)][1], self._contributions[key]
-            job_id, upload = previous.job_id if repeat is None else repeat[0], previous.upload
+            _, job_id, repeat = self._last_plans[key := self._find_key(plan_hash)]
+            upload = self._contributions[key].upload
             if upload and (repeat is not None or upload.release.plan_hash == plan_hash):
                 closed = upload.release.close_list(participant_ids)
-                if not upload.release.permits_repeat(closed) or (repeat is not None and closed != repeat[1]):
+                if not upload.release.permits_repeat(closed) or (repeat is not None and closed != repeat):
                     raise PadsumError(f"the list of plan_hash={plan_hash.hex()[:16]} is not that of its release")
                 upload = replace(upload, release=closed)
             else:
