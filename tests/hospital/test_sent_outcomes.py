@@ -8,7 +8,6 @@ from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import JobAccepted, Publish
 from padsum.protocol.round_messages import Upload
 from tests.protocol.jobs import JobScript
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 HOSPITAL_ID = 3
 
@@ -50,13 +49,13 @@ def test_site_with_an_old_record_adds_each_saved_round_that_the_leader_names_onc
                 recorder.record_inclusion(0, message)
     expected_ids = [key for key, body in script.get_bodies(RoundSaved).items() if HOSPITAL_ID in body.participant_ids]
     assert [(item.kind, item.round_id) for item in iterate_records(tmp_path)] == [
-        ("saved", key) for key in expected_ids
+        ("gap", 0),
+        *(("saved", key) for key in expected_ids),
     ]
     assert recorder.totals.update_count == recorder.totals.saved_count == 3
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the leader names only a job's last three inclusions")
-def test_site_with_an_old_record_adds_all_saved_rounds(tmp_path):
+def test_old_record_has_a_gap_before_the_saved_rounds_that_the_leader_still_names(tmp_path):
     script, recorder = JobScript(), SentRecorder(tmp_path, HOSPITAL_ID)
     script.start_job("a", interval_s=2.0)
     script.save_rounds(6, "a")
@@ -67,6 +66,4 @@ def test_site_with_an_old_record_adds_all_saved_rounds(tmp_path):
     for hospital_id, message in script.delivered:
         if hospital_id == HOSPITAL_ID:
             recorder.record_inclusion(0, message)
-    assert recorder.totals.saved_count >= 3
-    with mark_known_issue():
-        assert recorder.totals.saved_count >= 6
+    assert [item.kind for item in iterate_records(tmp_path)] == ["gap", "saved", "saved", "saved"]

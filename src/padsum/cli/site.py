@@ -245,7 +245,8 @@ def list_sent_data(
 
     from padsum.config.nodes import load_hospital_config
     from padsum.formatting import format_wall_time
-    from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
+    from padsum.hospital.sent_copies import iterate_all_records
+    from padsum.hospital.sent_log import SENT_LOG_FILE_NAME
     from padsum.operations.site_results import find_job_id
 
     config = load_hospital_config(bundle_directory)
@@ -254,11 +255,17 @@ def list_sent_data(
     names = ("kind", "round_id", "job_id", "revision", "coordinator_id", "size_bytes", "sha256")
     if not as_json:
         print("time", *names, sep=",")
-    for record in iterate_records(directory):
+    for record in iterate_all_records(config):
         if record is None:
             damaged_count += 1
             continue
-        if job_id not in (None, record.job_id):
+        if record.kind == "gap":
+            print(
+                f"warning: {directory / SENT_LOG_FILE_NAME} was restored from a backup, so the list may lack "
+                f"messages at its gap row of {format_wall_time(record.wall_time)}",
+                file=sys.stderr,
+            )
+        elif job_id not in (None, record.job_id):
             continue
         row = {"time": format_wall_time(record.wall_time)} | {name: getattr(record, name) for name in names}
         print(msgspec.json.encode(row).decode() if as_json else ",".join(map(str, row.values())))

@@ -14,6 +14,7 @@ from padsum.events import Observer
 from padsum.heap import prepare_heap
 from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.datasets import DatasetCatalog
+from padsum.hospital.earlier_cohorts import record_earlier_cohorts
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.job_descriptions import read_revision, read_settings, read_signed_job
 from padsum.hospital.job_runner import JobRunner
@@ -55,6 +56,8 @@ class HospitalJobs:
         self._request_recheck = request_recheck
         self._authority_certificate = config.load_authority_certificate()
         self._learning = learning = environment.create_learning_site(config, environment.get_trainer)
+        if site is not None:
+            record_earlier_cohorts(config, learning.budget.ledger)
         self.former_hospital_ids = learning.settings.former_hospital_ids
         short_call_s = max(SHORT_CALL_S, round_duration(learning.settings.min_training_s or 0.0))
         self._executor = TrainingExecutor(SiteSettings().training_workers, short_call_s)
@@ -77,6 +80,7 @@ class HospitalJobs:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._catalog.run())
                 tasks.create_task(self._site.sent.run())
+                tasks.create_task(self._site.sent_copier.run())
                 tasks.create_task(self._store_ledger())
                 tasks.create_task(self._refresh_ledger())
                 tasks.create_task(_copy_restrictions(self._site.consent))

@@ -18,7 +18,8 @@ FORMAT_VERSION = 1
 MAX_RECORD_BYTES = 300
 
 # A "share" is a holder's response, which unmasks the sum. "saved" sends nothing: the round's sum includes the update.
-RecordKind = Literal["update", "resent update", "share", "saved"]
+# At a "gap", records may be missing, because the file was restored from a backup. Release 0.5.0 takes it as damaged.
+RecordKind = Literal["update", "resent update", "share", "saved", "gap"]
 
 
 class SentTotals(msgspec.Struct, array_like=True):
@@ -50,9 +51,17 @@ class SentRecord(_Versioned, array_like=True):
     totals: SentTotals
 
 
+def build_gap_record(totals: SentTotals, wall_time: float) -> SentRecord:
+    return SentRecord(FORMAT_VERSION, wall_time, "gap", 0, "", 0, 0, 0, "", totals)
+
+
 def iterate_records(data_directory: Path) -> Iterator[SentRecord | None]:
     """Yield None for a damaged line. A crash during a write leaves one, whose message was never sent."""
-    if path_exists(path := data_directory / SENT_LOG_FILE_NAME):
+    return iterate_file_records(data_directory / SENT_LOG_FILE_NAME)
+
+
+def iterate_file_records(path: Path) -> Iterator[SentRecord | None]:
+    if path_exists(path):
         with name_read_errors(path), path.open("rb") as file:
             yield from (_decode_line(line, path) for line in file if line.strip())
 
@@ -75,10 +84,9 @@ def read_totals(data_directory: Path) -> SentTotals:
     return records[-1].totals if (records := read_last_records(data_directory)) else SentTotals()
 
 
-def append_record(data_directory: Path, record: SentRecord) -> None:
-    """The record is durable after the next `sync_records`."""
-    elements = msgspec.to_builtins(record)
-    line = msgspec.json.encode([*elements, compute_checksum(elements, msgspec.json)]) + b"\n"
+def append_record(data_directory: Path, *records: SentRecord) -> None:
+    """They are durable after the next `sync_records`."""
+    line = b"".join(map(_encode_line, records))
     descriptor = _open_log(data_directory)
     try:
         size_bytes = os.lseek(descriptor, 0, os.SEEK_END)
@@ -121,6 +129,11 @@ def sync_timestamp(data_directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def _encode_line(record: SentRecord) -> bytes:
+    elements = msgspec.to_builtins(record)
+    return msgspec.json.encode([*elements, compute_checksum(elements, msgspec.json)]) + b"\n"
 
 
 def _decode_line(line: bytes, path: Path) -> SentRecord | None:

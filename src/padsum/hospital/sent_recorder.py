@@ -72,6 +72,7 @@ class SentRecorder:
         self._last_stored_id = max((record.round_id for record in records), default=0)
         self._first_upload_id = math.inf
         self._restored_ids: set[int] = set()
+        self._has_gap_record = bool(records) and records[-1].kind == "gap"
         self._appended_count = self._synced_count = 0
         self._sync_lock = asyncio.Lock()
         self._sync_started_at = math.inf
@@ -151,6 +152,10 @@ class SentRecorder:
                 elif self._last_stored_id < round_id < self._first_upload_id and round_id not in self._restored_ids:
                     self._restored_ids.add(round_id)
                     self._unrecorded_inclusions[round_id] = _RoundOrigin(job_id, 0, coordinator_id)
+        if self._restored_ids and not self._has_gap_record:
+            self._has_gap_record = self._append_record("gap", 0, _RoundOrigin("", 0, 0), b"")
+            if not self._has_gap_record:
+                return
         for round_id in sorted(self._unrecorded_inclusions):
             if not self._append_record("saved", round_id, self._unrecorded_inclusions[round_id], b""):
                 return

@@ -19,6 +19,7 @@ from padsum.hospital.consent import ConsentMonitor
 from padsum.hospital.job_descriptions import describe_model, describe_offer, inherit_signature, read_approval_code
 from padsum.hospital.model_store import ModelStore, read_digests, read_statistic
 from padsum.hospital.monitoring import serve_monitoring
+from padsum.hospital.sent_copies import RecordCopier, restore_records
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
@@ -57,6 +58,8 @@ class Site:
         )
         self._config = config
         stored = read_stored_status(config)
+        restore_records(config)
+        self.sent_copier = RecordCopier(config)
         self.sent = SentRecorder(config.data_directory, config.hospital_id, stored.sent_bytes)
         # By job ID. It is replaced as a whole, because the thread that stores it reads it too.
         self.jobs: Mapping[str, SiteJob] = {job.job_id: job for job in stored.jobs}

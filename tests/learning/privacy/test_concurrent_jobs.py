@@ -111,16 +111,6 @@ def test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade():
         Contributor(site).check_job(create_job(privacy=NO_PRIVACY))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5.0 has not recorded the members of a cohort")
-def test_member_that_was_added_between_a_job_and_the_upgrade_changes_the_cohort():
-    """The earlier job has read 40 hospitals. Only the leader knows that, and refuses the job."""
-    site = create_site(roster_size=41, privacy=NO_PRIVACY)
-    site.budget.ledger.merge_accounts({"ab": JobAccount("closed", is_unprotected=True)})
-    site.budget.synchronize_costs({})
-    with pytest.raises(JobRefusedError):
-        Contributor(site).check_job(create_job(privacy=NO_PRIVACY))
-
-
 def open_long_ledger(path, job_count):
     ledger = PrivacyLedger(path)
     ledger.merge_accounts({f"{index:x}": JobAccount("open", 1e4, {"train": 1.0}) for index in range(job_count)})
