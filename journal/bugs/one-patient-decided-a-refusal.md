@@ -24,10 +24,17 @@ A job may now have read only part of a logged import. So a site without its reco
 **What cannot be fixed.** An import up to 0.5.0 has not stored where its labels are from. A table of columns with only `mass`, and a table of findings in which only `mass` occurs, give the same data set D.
 One more patient with `hernia` turns the second into D', which a table with both columns gives too. D' must count its rows as negative for `hernia`, and D as a table of columns must not. So one patient changes all rows,
 unless the site refuses every such import or reports wrong negatives. A new import ends that.
+The premise was checked with 0.5.0's own command, on 20 images: both tables gave the same bytes in all nine arrays and in `cache.sqlite`, and manifests that differed only in the random revision.
+Refusing every unconfirmed import of 0.5.0 in new jobs would close it, and would also stop each site with a table of columns or an archive until it runs a command.
+
+`data upgrade --confirm-negatives` made such a data set's labels public: its refusals listed them again. A confirmed import now keeps them out of every text.
+
+**Rows that name every label.** The value of an absent label was first inferred from a row's stored labels. `mass|not read` and `mass` are both `[1]` in a table of one finding, and `mass?` and `not read` both `[-1]`,
+so one patient with a second finding changed those rows. The import now stores each row's value for an absent label, `absent_labels`, after the policy, the map and the vote. That costs one byte per image.
+`test_finding_of_one_patient_changes_no_row_that_has_every_label` shows it.
 
 **What remains.**
 
-- A row that is positive or uncertain for every label of its import does not show whether the other findings were assessed. That needs a further stored column.
 - If IDs do not decide the splits, one removed patient decides whether the new patients of the other splits are read. That changes noisy sums, and no longer a refusal. Never reading new patients in a running job would end it.
   With such IDs, one moved patient decides the same. `test_one_removed_patient_does_not_decide_whether_new_patients_are_read` is an expected failure.
 

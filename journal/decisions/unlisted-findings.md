@@ -13,9 +13,8 @@ A site must refuse a job whose map makes a finding positive that the site [has c
 | **The sources that its options and header allow** | Chosen. Without `--other-findings negative`, an import that has succeeded proves that no unlisted finding is a negative, so most sites refuse nothing new |
 
 A source that only the site's map lists is taken for a translation: nothing tells `Lungenentzündung` from a subtype. An operator excludes one with an empty row in the job's map.
-The findings of the operator's own table are not copied into the job, since they come from records too. So that case has no fix: whether the site's source is a translation or occurs
-in the operator's table depends only on those records. A source that is itself a label of the job is no translation, and a site refuses it in jobs of model format 7.
-The unselected columns of the operator's table could become empty rows of every job's map; that is not built.
+The findings of the operator's own table are not copied into the job, since they come from records too.
+Its unselected columns and its `--other-findings negative` [become empty rows](../bugs/site-map-made-a-negative-finding-positive.md). A source that is itself a label of the job is no translation, and a site refuses it in jobs of model format 7.
 
 ## Earlier imports
 

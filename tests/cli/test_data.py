@@ -16,6 +16,7 @@ def test_synthesize_check_import_and_split(tmp_path):
     assert "Imported 49 examples (0 newly embedded)" in run_padsum(*arguments, "--skip-invalid").stdout
     job_fields = tomllib.loads(run_padsum("data", "check", output).stdout.split("\n\n")[0])
     assert job_fields.pop("label_policy") == {"uncertain": "missing", "blank": "missing", "vote": "none"}
+    assert job_fields.pop("label_map") == {"cardiomegaly": []}
     assert job_fields == {"backbone": "builtin-v1", "feature_count": 576, "labels": ["effusion", "atelectasis"]}
     run_padsum("data", "split", output, "--hospitals", 2, "--output", tmp_path)
     train_counts = [len(load_dataset(tmp_path / name).train) for name in ("hospital-0", "hospital-1", "dataset")]

@@ -1,56 +1,114 @@
 """A table of findings that was imported without --label is read with a job's labels."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
-from padsum.datasets.label_alignment import align_labels
-from padsum.datasets.label_table import open_label_table
-from padsum.datasets.labels import read_labels
-from padsum.datasets.policy import Selection
-from padsum.datasets.source import SourceOptions
-from tests.support.known_issues import KnownIssueError, mark_known_issue
-from tests.support.learning import build_dataset
+from padsum import api
+from padsum.datasets.dataset import get_job_fields
+from padsum.datasets.label_alignment import align_counted_labels, align_labels
+from padsum.datasets.partition import partition_dataset
+from padsum.datasets.summary import describe_dataset
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.model import create_model
+from tests.support.images import write_images
+from tests.support.learning import build_contributor
 
 JOB_LABELS = ("mass", "hernia", "effusion")
 
 
-def align_cells(directory, cells):
-    (path := directory / "labels.csv").write_text(
-        "file,findings\n" + "".join(f"{index}.png,{cell}\n" for index, cell in enumerate(cells))
-    )
-    labels, dataset = read_labels(open_label_table(path, None), SourceOptions()), build_dataset(len(cells))
-    splits = {name: dataclasses.replace(item, labels=labels.values) for name, item in dataset.splits.items()}
-    selection = Selection(unlisted_sources=labels.unlisted_sources)
-    dataset = dataclasses.replace(dataset, label_names=labels.names, selection=selection, **splits)
-    return align_labels(dataset, JOB_LABELS).train.labels
+def import_cells(directory, cells, map_rows="", header="file,findings", **options):
+    """Return the data set, and its rows in the order of `cells`. A list of cells gives an image several rows."""
+    rows = [f"{index}.png,{cell}\n" for index, item in enumerate(cells) for cell in np.atleast_1d(item)]
+    (directory / "labels.csv").write_text(f"{header}\n{''.join(rows)}")
+    (directory / "map.txt").write_text(f"source,label\n{map_rows}")
+    write_images(directory, [f"{index}.png" for index in range(len(cells))])
+    options |= {"patient_pattern": r"(\d+)\.png", "validation_fraction": 0, "test_fraction": 0}
+    label_map_path = directory / "map.txt" if map_rows else None
+    report = api.import_data(directory, directory / "dataset", label_map_path=label_map_path, **options)
+    return report.dataset, np.argsort(np.argsort(report.source.patient_indices))
+
+
+def align_cells(directory, cells, labels=JOB_LABELS, align=align_labels, absent="negative", **options):
+    dataset, rows = import_cells(directory, cells, absent=absent, **options)
+    return align(dataset, labels).train.labels[rows].tolist()
+
+
+def find_refusal(dataset, labels):
+    model = create_model(api.build_job(**get_job_fields(dataset) | {"labels": labels}))
+    try:
+        build_contributor(dataset=dataset).check_job(model)
+    except JobRefusedError as error:
+        return str(error)
+    return None
 
 
 @pytest.mark.parametrize("added_cell", ["hernia", "kaposi sarcoma", "normal"])
 def test_finding_of_one_patient_changes_no_other_row(tmp_path, added_cell):
     cells = ["mass", "normal", "effusion|mass", "pneumothorax", "mass|pneumothorax", "not read", "mass|not read"]
     expected = [[1, 0, 0], [0, 0, 0], [1, 0, 1], [-1, -1, -1], [1, -1, -1], [-1, -1, -1], [1, -1, -1]]
-    assert align_cells(tmp_path, cells).tolist() == expected
-    assert align_cells(tmp_path, [*cells, added_cell])[:-1].tolist() == expected
+    assert align_cells(tmp_path, cells) == expected
+    assert align_cells(tmp_path, [*cells, added_cell])[:-1] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a row with every label does not store `not read`")
-def test_finding_of_one_patient_changes_no_unread_row_that_has_every_label(tmp_path):
-    cells = ["mass|not read", "normal"]
-    first, second = align_cells(tmp_path, cells), align_cells(tmp_path, [*cells, "hernia"])
-    with mark_known_issue():
-        assert np.array_equal(first, second[:-1])
+@pytest.mark.parametrize("align", [align_labels, align_counted_labels])
+@pytest.mark.parametrize(
+    ("cell", "options", "expected"),
+    [
+        ("mass|not read", {}, [1, -1, -1]),
+        ("mass?", {}, [-1, 0, 0]),
+        ("mass?|not read", {"uncertain": "negative"}, [0, -1, -1]),
+        ("", {"blank": "positive"}, [1, 1, 1]),
+        ("mass|blurred", {"map_rows": "blurred,not assessed"}, [1, -1, -1]),
+        ("mass,blurred", {"map_rows": "blurred,not assessed", "header": "file,finding,2nd finding"}, [1, -1, -1]),
+        (["mass", "not read"], {}, [1, -1, -1]),
+        (["mass,a", "normal,b"], {"vote": "majority", "header": "file,findings,reader"}, [-1, 0, 0]),
+    ],
+)
+def test_finding_of_one_patient_changes_no_row_that_has_every_label(tmp_path, align, cell, options, expected):
+    for added_cells in ([], ["hernia"]):
+        cells = [cell, "mass", "normal", *added_cells]
+        assert align_cells(tmp_path, cells, align=align, **options)[0] == expected
 
 
 def test_negation_of_a_label_is_negative_for_only_that_label(tmp_path):
     cells = ["mass", "no mass", "not hernia", "normal"]
-    assert align_cells(tmp_path, cells).tolist() == [[1, 0, 0], [0, -1, -1], [-1, 0, -1], [0, 0, 0]]
+    assert align_cells(tmp_path, cells) == [[1, 0, 0], [0, -1, -1], [-1, 0, -1], [0, 0, 0]]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a table of one finding looks like complete readings")
-def test_case_of_the_only_finding_is_not_negative_for_other_labels(tmp_path):
-    case, normal = align_cells(tmp_path, ["mass", "normal"]).tolist()
-    assert case[0] == 1 and normal[0] == 0
-    with mark_known_issue():
-        assert case[1:] == [-1, -1]
+@pytest.mark.parametrize("options", [{}, {"absent": "missing"}, {"map_rows": "tumor,mass"}])
+def test_case_is_negative_for_no_other_label_unless_the_import_declares_that(tmp_path, options):
+    refusals = set()
+    for added_cells in ([], ["hernia"], ["kaposi sarcoma"], ["hernia", "effusion"]):
+        dataset, _ = import_cells(tmp_path, ["mass", "normal", *added_cells], **options)
+        refusals.add(find_refusal(dataset, JOB_LABELS))
+        assert find_refusal(dataset, ["mass"]) is None
+        assert ("--absent negative" in describe_dataset(dataset)) == bool(added_cells)
+    (refusal,) = refusals
+    assert "--absent negative" in refusal and "--label" in refusal
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"absent": "negative"},
+        {"map_rows": "mass,mass\nhernia,hernia"},
+        {"header": "ImageID,Labels,ImageDir,Projection"},
+    ],
+    ids=["option", "label map", "PadChest"],
+)
+def test_import_that_declares_the_labels_joins_the_job(tmp_path, options):
+    dataset, rows = import_cells(tmp_path, ["mass", "normal", "hernia"], **options)
+    assert find_refusal(dataset, ["mass", "hernia"]) is None
+    assert align_labels(dataset, ["mass", "hernia"]).train.labels[rows].tolist() == [[1, 0], [0, 0], [0, 1]]
+
+
+@pytest.mark.parametrize("added_cells", [[], ["hernia"]])
+def test_count_has_no_case_as_negative_for_an_undeclared_label(tmp_path, added_cells):
+    values = align_cells(tmp_path, ["mass", "normal", *added_cells], align=align_counted_labels, absent=None)
+    assert values[:2] == [[1, -1, -1], [0, 0, 0]]
+
+
+def test_simulated_hospitals_have_the_labels_of_their_source(tmp_path):
+    (part,) = partition_dataset(import_cells(tmp_path, ["mass", "normal", "hernia"])[0], 1)
+    assert find_refusal(part, ["mass", "hernia"]) is None
+    assert "['effusion']" in find_refusal(part, JOB_LABELS)

@@ -17,6 +17,7 @@ from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.operations.study_jobs import build_count_job
 from tests.support.images import write_images
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_contributor
 
 SUBTYPE_MAP = {"consolidation": ["pneumonia"]}
@@ -119,7 +120,7 @@ def test_site_that_may_count_a_source_of_the_job_as_negative_refuses_whatever_it
     [
         ("file,patient,pneumonia,Consolidation", ["1,0", "0,1"], {}),
         ("Image Index,Patient ID,Finding Labels", ["Pneumonia", "No Finding"], {}),
-        ("file,patient,findings", ["pneumonia", "consolidation"], {"label_names": ()}),
+        ("file,patient,findings", ["pneumonia", "consolidation"], {"label_names": (), "absent": "negative"}),
     ],
     ids=["column", "NIH", "own label"],
 )
@@ -152,6 +153,11 @@ def test_earlier_import_joins_a_new_job_only_after_its_confirmation(tmp_path, re
     confirm_negatives(directory)
     confirmed = load_dataset(directory)
     assert find_refusal(confirmed, label_map) is None and confirmed.revision == dataset.revision
+    with pytest.raises(JobRefusedError, match=r"job\.labels") as error:
+        build_contributor(dataset=confirmed).check_job(
+            create_model(api.build_job(**get_job_fields(confirmed) | {"labels": ["mass"]}))
+        )
+    assert "pneumonia" not in str(error.value)
 
 
 @pytest.mark.parametrize("label", ["pneumonia?", "not assessed"])
@@ -172,11 +178,44 @@ def test_translation_of_a_source_of_the_job_needs_its_labels(tmp_path, further_r
     assert find_refusal(import_site(tmp_path, cells, f"{row}Konsolidierung,pneumonia"), SUBTYPE_MAP) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source that only the site lists may be a translation")
-def test_site_refuses_a_job_whose_own_data_has_one_of_its_positive_sources_as_negative(tmp_path):
+@pytest.mark.parametrize(
+    ("header", "cells", "options"),
+    [
+        ("file,patient,findings", ["pneumonia", "consolidation"], {"other_findings": "negative"}),
+        ("file,patient,findings", ["pneumonia", "normal"], {"other_findings": "negative"}),
+        ("file,patient,pneumonia,Consolidation", ["1,0", "0,1"], {}),
+        ("Image Index,Patient ID,Finding Labels", ["Pneumonia", "No Finding"], {}),
+    ],
+    ids=["option", "option without a case", "column", "NIH"],
+)
+def test_site_refuses_a_job_whose_own_data_has_one_of_its_positive_sources_as_negative(
+    tmp_path, header, cells, options
+):
+    own_dataset = import_site(tmp_path, cells, header=header, **options)
+    job_map = get_job_fields(own_dataset).get("label_map", {})
+    assert find_refusal(own_dataset, job_map) is None and "patient" not in job_map
+    dataset = import_site(tmp_path, ["pneumonia", "consolidation"], "consolidation,pneumonia")
+    assert "add the row to job.label_map" in (find_refusal(dataset, job_map) or "")
+    assert find_refusal(dataset, job_map | SUBTYPE_MAP) is None
+    dataset = import_site(tmp_path, ["pneumonia", "mass"], "pneumonia,pneumonia\nmass,")
+    assert find_refusal(dataset, job_map) is None
+    dataset = import_site(tmp_path, ["Lungenentzuendung", "normal"], "Lungenentzuendung,pneumonia")
+    assert (find_refusal(dataset, job_map) is None) == (not options)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a source that only a site lists may be a translation")
+def test_two_sites_do_not_both_join_if_one_has_a_positive_source_of_the_other_as_negative(tmp_path):
     cells = ["pneumonia", "consolidation"]
-    job_map = get_job_fields(import_site(tmp_path, cells, other_findings="negative")).get("label_map", {})
-    assert find_refusal(import_site(tmp_path, cells, "consolidation,pneumonia"), job_map)
+    job_map = get_job_fields(import_site(tmp_path, ["pneumonia", "normal"])).get("label_map", {})
+    negative_refusal = find_refusal(import_site(tmp_path, cells, other_findings="negative"), job_map)
+    positive_refusal = find_refusal(import_site(tmp_path, cells, "consolidation,pneumonia"), job_map)
+    with mark_known_issue():
+        assert negative_refusal or positive_refusal
+
+
+def test_count_may_select_a_label_that_the_job_has_left_out(tmp_path):
+    dataset = import_site(tmp_path, ["pneumonia", "normal"], "pneumonia,pneumonia")
+    assert find_refusal(dataset, {"pneumonia": []}, is_count=True) is None
 
 
 def test_site_refuses_a_job_in_which_one_of_its_positive_sources_is_a_separate_label(tmp_path):

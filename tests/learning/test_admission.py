@@ -119,7 +119,7 @@ def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contri
 @pytest.mark.parametrize(
     "unlisted_sources",
     [
-        UnlistedSources(others="labels"),
+        UnlistedSources(others="labels", assessed_labels="all"),
         pytest.param(
             None,
             marks=pytest.mark.xfail(

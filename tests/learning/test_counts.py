@@ -40,11 +40,12 @@ def create_count(label_count=1, cluster_version=2, **settings):
     return create_model(build_count_job(build_job(label_count), settings), cluster_version=cluster_version)
 
 
-def build_site(labels, patient_indices=None):
+def build_site(labels, patient_indices=None, absent_labels=None):
     """Its patients take turns in the three splits."""
     labels = np.asarray(labels, np.int8)
     patients = np.arange(len(labels)) if patient_indices is None else np.asarray(patient_indices)
     examples = Examples(np.zeros((len(labels), 1), np.float32), labels, patients.astype(np.int32))
+    examples = dataclasses.replace(examples, absent_labels=absent_labels)
     splits = (examples.select_rows(np.flatnonzero(patients % 3 == index)) for index in range(3))
     return assume_one_image_per_patient(Dataset("other", build_job(labels.shape[1]).labels, *splits))
 
@@ -217,10 +218,13 @@ def test_hospital_needs_the_labels_but_no_backbone_or_trainer():
         contributor.check_job(create_count(privacy=OFF))
 
 
-@pytest.mark.parametrize(("unlisted_sources", "negative_count"), [(UnlistedSources(others="labels"), 2), (None, 0)])
+@pytest.mark.parametrize(
+    ("unlisted_sources", "negative_count"),
+    [(UnlistedSources(others="labels", assessed_labels="all"), 2), (UnlistedSources(others="labels"), 1), (None, 0)],
+)
 def test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_text(unlisted_sources, negative_count):
     dataset = dataclasses.replace(
-        build_site([[0], [1], [-1]]),
+        build_site([[0], [1], [-1]], absent_labels=unlisted_sources and np.int8([0, 0, -1])),
         label_names=("kaposi_sarcoma",),
         selection=Selection(unlisted_sources=unlisted_sources),
         importer_version="0.5.0",

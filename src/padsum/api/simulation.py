@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from padsum.api.calls import PathLike
 from padsum.api.reports import compute_local_metrics
 from padsum.datasets.dataset import Dataset, Examples, load_dataset
+from padsum.datasets.label_alignment import declare_own_labels
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, PadsumError, check_range
 from padsum.learning.job import JobSpec, describe_unused_settings
@@ -219,7 +220,8 @@ def _load_sites(
         return datasets[0], partition_dataset(datasets[0], count, seed, site_sizes=site_sizes)
     if len({(item.backbone, item.label_names, item.image_size) for item in datasets}) > 1:
         raise ConfigError("the data sets differ in backbone, labels or image size")
-    return replace(datasets[0], test=_join_sites([item.test for item in datasets])), datasets
+    sites = list(map(declare_own_labels, datasets))
+    return replace(datasets[0], test=_join_sites([item.test for item in datasets])), sites
 
 
 def _select_cohort(sites: list[Dataset], hospital_ids: tuple[int, ...] | None) -> list[Dataset]:

@@ -42,7 +42,8 @@ LabelMapOption = Annotated[
     Path | None, typer.Option("--label-map", help="A CSV file with the columns source and label that translates names.")
 ]
 AbsentOption = Annotated[
-    Literal["missing", "negative"] | None, typer.Option(help="The value of a label that never occurs in the table.")
+    Literal["missing", "negative"] | None,
+    typer.Option(help="The value of a label that never occurs in the table. Without --label, that of any job."),
 ]
 OtherFindingsOption = Annotated[
     Literal["missing", "negative"] | None,

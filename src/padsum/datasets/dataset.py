@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources
+from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources, build_job_label_map
 from padsum.errors import PadsumError, check_format_version
 from padsum.storage import decode_with_checksum, encode_with_checksum
 
@@ -29,6 +29,7 @@ ARRAY_NAMES: Final = (
     "patient_hashes",
     "patient_aliases",
     "attributes",
+    "absent_labels",
 )
 ATTRIBUTE_NAMES: Final = ("sex", "age", "view")
 SEX_NAMES: Final = ("female", "male")
@@ -59,6 +60,9 @@ class Examples:
 
     `attributes` (example_count, 3) has an index into SEX_NAMES, an age in years and an index into SPECIFIC_VIEW_NAMES,
     or UNKNOWN_ATTRIBUTE for each. It is None without `Dataset.attribute_names`.
+
+    `absent_labels` (example_count,) has each row's value for a finding that no row names. It is None unless the labels
+    are the findings that occur.
     """
 
     features: NDArray[np.float32]
@@ -68,6 +72,7 @@ class Examples:
     patient_hashes: NDArray[np.uint64] | None = None
     attributes: NDArray[np.int8] | None = None
     patient_aliases: NDArray[np.uint64] | None = None
+    absent_labels: NDArray[np.int8] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
@@ -151,6 +156,7 @@ class DatasetManifest(_Versioned, frozen=True):
     # Those that the import has found for any image. Releases up to 0.4.0 kept none.
     attribute_names: tuple[str, ...] = ()
     alias_count: int = 0
+    has_absent_labels: bool = False
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -168,6 +174,8 @@ class DatasetManifest(_Versioned, frozen=True):
             layouts["patient_aliases"] = ("<u8", (self.alias_count,))
         if self.attribute_names:
             layouts["attributes"] = ("|i1", (len(ATTRIBUTE_NAMES),))
+        if self.has_absent_labels:
+            layouts["absent_labels"] = ("|i1", ())
         return layouts
 
 
@@ -195,7 +203,8 @@ def get_job_fields(dataset: Dataset | DatasetManifest) -> dict[str, Any]:
     """Return the keys of a job table that must match the data set."""
     fields = {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": list(dataset.label_names)}
     selection = dataset.selection
-    optional_fields = {"label_policy": dataset.label_policy, "views": selection.views, "label_map": selection.label_map}
+    label_map = build_job_label_map(selection)
+    optional_fields = {"label_policy": dataset.label_policy, "views": selection.views, "label_map": label_map}
     return fields | {name: msgspec.to_builtins(value) for name, value in optional_fields.items() if value}
 
 

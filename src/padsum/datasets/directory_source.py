@@ -27,7 +27,7 @@ from padsum.datasets.label_layouts import Labels, is_chexpert_layout
 from padsum.datasets.label_table import ACCESSION_COLUMNS, STUDY_UID_COLUMNS, LabelTable, open_label_table
 from padsum.datasets.labels import MODALITY_COLUMNS, PATIENT_COLUMNS, READER_COLUMNS, SPLIT_COLUMNS, read_labels
 from padsum.datasets.pixels import ImageError, ImageHeader
-from padsum.datasets.policy import normalize_modality
+from padsum.datasets.policy import VoteRule, normalize_modality
 from padsum.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
 from padsum.datasets.splits import canonicalize_id, is_unknown_patient, normalize_id
 from padsum.datasets.voting import apply_vote, merge_findings
@@ -129,6 +129,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
 
     exclusion_counts: Counter[str] = Counter()
     values = np.empty((len(paths), len(labels.names)), np.int8)
+    absent_labels = np.empty(len(paths), np.int8)
     has_image = np.zeros(len(labels.values), bool)  # By row.
     other_files: list[tuple[list[int], str]] = []  # The rows of each, and its problem if they have no image.
     for index, path in enumerate(paths):
@@ -149,6 +150,9 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
             problems.append(f"{path}: {problem}")
         elif is_usable[index]:
             values[index] = _combine_readings(table, labels, list(readings[index].values()))
+            if labels.absent_labels is not None:
+                parts = [labels.absent_labels[rows] for _, rows in readings[index].values()]
+                absent_labels[index] = _combine_absent_labels(parts, labels.policy.vote)
             continue
         is_usable[index] = False
     problems += [problem for row_indices, problem in other_files if not has_image[row_indices].all()]
@@ -176,6 +180,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         problems=problems,
         notes=labels.notes,
         unlisted_sources=labels.unlisted_sources,
+        absent_labels=None if labels.absent_labels is None else absent_labels[is_usable],
     )
 
 
@@ -293,6 +298,14 @@ def _combine_readings(table: LabelTable, labels: Labels, readings: list[tuple[in
             raise table.create_error(line_number, message)
         return apply_vote(np.stack(values), labels.policy.vote)
     return values[0]
+
+
+def _combine_absent_labels(readings: list[NDArray[np.int8]], vote: VoteRule) -> int:
+    """Return what `_combine_readings` gives for a label that no row names, and missing instead of its error."""
+    if len(readings) == len(readings[0]) == 1:
+        return int(readings[0][0])
+    values = np.stack(list(map(merge_findings, readings)))
+    return int(values.min() if vote == "none" else apply_vote(values, vote))
 
 
 def _find_label_file(directory: Path, options: SourceOptions) -> Path:

@@ -32,5 +32,6 @@ def confirm_negatives(directory: Path) -> None:
     with inherit_owner(directory), lock_directory(directory):
         manifest = read_manifest(directory)
         if manifest.selection.unlisted_sources is None:
-            selection = replace(manifest.selection, unlisted_sources=UnlistedSources(manifest.label_names))
+            unlisted_sources = UnlistedSources(manifest.label_names, is_confirmed=True)
+            selection = replace(manifest.selection, unlisted_sources=unlisted_sources)
             write_durably(find_manifest_path(directory), encode_manifest(replace(manifest, selection=selection)))

@@ -133,6 +133,7 @@ def import_dataset(
                 None if patients is None else patients.get_hashes(rows),
                 report.attributes[rows] if attribute_names else None,
                 None if patients is None else patients.get_aliases(rows),
+                None if source.absent_labels is None else source.absent_labels[report.item_indices[rows]],
             )
 
         order = np.argsort(report.patient_indices, kind="stable")

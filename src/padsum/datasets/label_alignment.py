@@ -3,16 +3,16 @@
 One patient can add such a label, so each row's values follow from that row, and no difference causes an error.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
 from padsum.datasets.label_layouts import NO_FINDING_NAMES
 from padsum.datasets.names import get_name_key, is_negation
-from padsum.datasets.policy import has_labels_from_records
+from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels
 
 
 def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
@@ -21,17 +21,44 @@ def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives. Only a
     negation, such as "no_mass", leaves that of its label.
     """
-    names = dataset.label_names
-    if not has_labels_from_records(dataset.selection) or tuple(label_names) == names:
+    if not has_labels_from_records(dataset.selection) or tuple(label_names) == dataset.label_names:
         return dataset
     indices = find_label_indices(dataset, label_names)
-    is_further = np.isin(np.arange(len(names)), indices, invert=True)
-    # By further finding and label.
-    may_imply = np.array([[not is_negation(name, label) for label in label_names] for name in names])[is_further]
+    further_indices = [index for index in range(len(dataset.label_names)) if index not in indices]
+    return _select_labels(dataset, label_names, further_indices, label_names)
+
+
+def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
+    """Return `dataset` with `label_names`. An image with a finding is a negative only for a declared label."""
+    undeclared_names = list_undeclared_labels(dataset.selection, label_names)
+    return _select_labels(dataset, label_names, range(len(dataset.label_names)), undeclared_names)
+
+
+def declare_own_labels(dataset: Dataset) -> Dataset:
+    """Return `dataset` as assessed for each finding that occurs in it. No hospital may send a result of that."""
+    unlisted = dataset.selection.unlisted_sources
+    if unlisted is None or not list_undeclared_labels(dataset.selection, dataset.label_names):
+        return dataset
+    unlisted = msgspec.structs.replace(unlisted, assessed_labels=dataset.label_names)
+    return replace(dataset, selection=msgspec.structs.replace(dataset.selection, unlisted_sources=unlisted))
+
+
+def _select_labels(
+    dataset: Dataset, label_names: Sequence[str], finding_indices: Sequence[int], undecided_names: Collection[str]
+) -> Dataset:
+    """A row with a finding of `finding_indices` is negative for none of `undecided_names` that it does not negate."""
+    indices = find_label_indices(dataset, label_names)
+    may_imply = np.zeros((len(dataset.label_names), len(label_names)), bool)
+    for index in finding_indices:
+        name = dataset.label_names[index]
+        may_imply[index] = [label in undecided_names and not is_negation(name, label) for label in label_names]
 
     def align_split(examples: Examples) -> Examples:
-        labels = np.column_stack([examples.labels, compute_absent_label(examples.labels)]).take(indices, axis=1)
-        labels[(labels == 0) & ((examples.labels[:, is_further] != 0) @ may_imply)] = MISSING_LABEL
+        # Without `absent_labels`, the source may have had no column for a label.
+        absent_labels = np.int8(MISSING_LABEL) if examples.absent_labels is None else examples.absent_labels
+        labels = np.column_stack([examples.labels, np.broadcast_to(absent_labels, len(examples))]).take(indices, axis=1)
+        if may_imply.any():
+            labels[(labels == 0) & ((examples.labels != 0) @ may_imply)] = MISSING_LABEL
         return replace(examples, labels=labels)
 
     train, validation, test = map(align_split, dataset.splits.values())
@@ -58,9 +85,3 @@ def describe_dropped_label(dataset: Dataset, label_names: Sequence[str]) -> str 
         if name in NO_FINDING_NAMES and name not in dataset.label_names:
             return f"job.labels has {name!r}, which is a label of the data set only if its import has it as --label"
     return None
-
-
-def compute_absent_label(labels: NDArray[np.int8]) -> NDArray[np.int8]:
-    """Return each row's value for a finding that no row names. A row that was not assessed has no negative."""
-    is_assessed = (labels == 0).any(axis=1) | (labels != MISSING_LABEL).all(axis=1)
-    return np.where(is_assessed, 0, MISSING_LABEL).astype(np.int8)

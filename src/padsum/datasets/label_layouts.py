@@ -51,7 +51,7 @@ class Labels:
     """One row of `values` for each data row of the table.
 
     `is_normal` marks the rows that state "no finding". It is None unless the table has one finding per row, in which
-    case the rows of one image and reader complement each other.
+    case the rows of one image and reader complement each other. `absent_labels` is as in `Examples`.
     """
 
     names: tuple[str, ...]
@@ -60,6 +60,15 @@ class Labels:
     notes: list[str]
     unlisted_sources: UnlistedSources
     is_normal: NDArray[np.bool_] | None = None
+    absent_labels: NDArray[np.int8] | None = None
+
+    def drop_negatives(self, row_index: int, source: str, label_map: LabelMap) -> None:
+        """In place, make those negatives of a row missing that `source` does not rule out according to `label_map`."""
+        for index in label_map.find_unassessed(source, self.names):
+            if self.values[row_index, index] == NEGATIVE:
+                self.values[row_index, index] = UNKNOWN
+        if self.absent_labels is not None and self.absent_labels[row_index] == 0 and label_map.means_unread(source):
+            self.absent_labels[row_index] = UNKNOWN
 
 
 def is_chexpert_layout(table: LabelTable) -> bool:
@@ -178,8 +187,12 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     other_findings = {name for name in findings if not label_indices_by_finding[name]} - NO_FINDING_NAMES
     other_findings = {name for name in other_findings if not label_map.find_source(name)}
     cell_values = np.empty((len(parsed_cells), len(sources_by_name)), np.int8)
-    for row, (codes, unlisted_code) in zip(cell_values, parsed_cells, strict=True):
-        row[:] = unlisted_code if unassessed.isdisjoint(codes) else UNKNOWN
+    absent_codes = [
+        UNKNOWN if any(name in unassessed or label_map.means_unread(name) for name in codes) else unlisted_code
+        for codes, unlisted_code in parsed_cells
+    ]
+    for row, (codes, _), absent_code in zip(cell_values, parsed_cells, absent_codes, strict=True):
+        row[:] = absent_code
         row[[index for name in codes for index in label_map.find_unassessed(name, label_names)]] = UNKNOWN
         for name in codes.keys() & other_findings if options.other_findings == "missing" else ():
             row[[not is_negation(name, label) for label in label_names]] = UNKNOWN
@@ -191,17 +204,20 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     readings = zip((codes.keys() - NO_FINDING_NAMES for codes, _ in parsed_cells), cell_values, row_counts, strict=True)
     other_meaning = options.other_findings or ("negative" if _has_public_findings(table) else None)
     _check_negative_findings(table, readings, sources_by_name, label_map, other_meaning == "negative", notes)
+    values, policy, absent_labels = cell_values[cell_indices], options.create_policy("missing"), None
+    _apply_policy(values, policy, notes)
     if is_nih or options.label_names:
         unlisted_names = (*label_names, *(NIH_LABEL_NAMES if is_nih else ()))
         is_open = other_meaning == "negative" and not is_nih
         unlisted_sources = UnlistedSources(tuple(sorted({*unlisted_names})), "negative" if is_open else "none")
     else:
-        unlisted_sources = UnlistedSources(others="labels")
-    values, policy = cell_values[cell_indices], options.create_policy("missing")
-    _apply_policy(values, policy, notes)
+        is_complete = options.absent == "negative" or (options.absent is None and _has_public_findings(table))
+        mapped_labels = tuple(sorted(label_map.list_labels()))
+        unlisted_sources = UnlistedSources((), "labels", "all" if is_complete else mapped_labels)
+        _apply_policy(absent_labels := np.array(absent_codes, np.int8)[cell_indices], policy, [])
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
-    return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal)
+    return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal, absent_labels)
 
 
 def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:

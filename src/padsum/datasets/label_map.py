@@ -39,7 +39,11 @@ class LabelMap:
         """Return the indices of the `labels` that are missing, instead of negative, for an image with `name`."""
         if not (keys := self.unassessed_keys_by_source.get(self.find_source(name) or "")):
             return []
-        return [index for index, label in enumerate(labels) if keys & _NOT_ASSESSED_KEYS or get_name_key(label) in keys]
+        return [index for index, label in enumerate(labels) if self.means_unread(name) or get_name_key(label) in keys]
+
+    def means_unread(self, name: str) -> bool:
+        """Return whether an image with `name` is negative for no label."""
+        return not _NOT_ASSESSED_KEYS.isdisjoint(self.unassessed_keys_by_source.get(self.find_source(name) or "", ()))
 
     def list_unassessed_keys(self) -> set[str]:
         return set[str]().union(*self.unassessed_keys_by_source.values()) - _NOT_ASSESSED_KEYS

@@ -1,10 +1,11 @@
 """The choice of the columns that hold a table's labels. See journal/decisions/label-tables.md."""
 
 import re
+from dataclasses import replace
 from functools import lru_cache
 from typing import Final
 
-import numpy as np
+from msgspec import structs
 
 from padsum.datasets.attribute_columns import AGE_COLUMNS, AGE_UNIT_COLUMNS, SEX_COLUMNS, VIEW_COLUMNS
 from padsum.datasets.dataset import DataError
@@ -13,7 +14,6 @@ from padsum.datasets.label_cells import (
     NEGATION_PATTERN,
     NEGATIVE,
     POSITIVE,
-    UNKNOWN,
     is_list_literal,
     parse_code,
     split_findings,
@@ -29,6 +29,7 @@ from padsum.datasets.label_layouts import (
 from padsum.datasets.label_map import LabelMap, read_label_map
 from padsum.datasets.label_table import FILE_COLUMNS, STUDY_COLUMNS, LabelTable
 from padsum.datasets.names import contains_name, get_name_key, is_negation, normalize_name
+from padsum.datasets.policy import OTHER_SOURCES
 from padsum.datasets.source import NIH_LABEL_NAMES, SourceOptions
 
 # Each in order of preference.
@@ -73,11 +74,28 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     label_map = read_label_map(options.label_map_path)
     labels = _read_layout(table, label_map, options)
     for index, column in enumerate(table.columns):
-        if label_indices := label_map.find_unassessed(column, labels.names):
-            for (_, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+        if label_map.find_unassessed(column, labels.names):
+            for row_index, (_, cells) in enumerate(table.iterate_rows()):
                 if parse_code(cells[index]) not in (NEGATIVE, BLANK):
-                    values[label_indices] = np.where(values[label_indices] == POSITIVE, POSITIVE, UNKNOWN)
-    return labels
+                    labels.drop_negatives(row_index, column, label_map)
+    unselected_names = _list_unselected_names(table, labels, options)
+    return replace(labels, unlisted_sources=structs.replace(labels.unlisted_sources, unselected_names=unselected_names))
+
+
+def _list_unselected_names(table: LabelTable, labels: Labels, options: SourceOptions) -> tuple[str, ...]:
+    """A job publishes these, so they follow from the options and the header alone."""
+    if not options.label_names or options.other_findings == "missing":
+        return ()
+    if labels.unlisted_sources.others == "negative" and options.other_findings:
+        return (OTHER_SOURCES,)
+    excluded_keys = _list_metadata_keys(table, options).union(map(get_name_key, (*labels.names, *NO_FINDING_NAMES)))
+    excluded_keys.update(map(get_name_key, (*_FINDING_COLUMNS, *_VALUE_COLUMNS, "frontal_lateral")))
+    return tuple(name for name in labels.unlisted_sources.names if get_name_key(name) not in excluded_keys)
+
+
+def _list_metadata_keys(table: LabelTable, options: SourceOptions) -> set[str]:
+    names = (*_METADATA_COLUMNS, *options.metadata_columns, table.columns[table.key_index], "")
+    return set(map(get_name_key, names))
 
 
 def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions) -> Labels:
@@ -186,10 +204,9 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
 def _apply_unassessed_findings(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
     """In place, make a negative missing if `label_map` says that a finding in `columns` does not rule it out."""
     for index in map(table.columns.index, columns if label_map.unassessed_keys_by_source else ()):
-        for (_, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+        for row_index, (_, cells) in enumerate(table.iterate_rows()):
             for name in split_findings(cells[index]):
-                indices = label_map.find_unassessed(name, labels.names)
-                values[indices] = np.where(values[indices] == NEGATIVE, UNKNOWN, values[indices])
+                labels.drop_negatives(row_index, name, label_map)
 
 
 def _check_further_findings(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
@@ -237,8 +254,7 @@ def _is_value_column(column: str) -> bool:
 
 def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[list[str], list[str], list[str]]:
     """Of the columns that are no metadata, return those with a 1 or 0, those with other text, and the rest."""
-    metadata_names = (*_METADATA_COLUMNS, *options.metadata_columns)
-    metadata_keys = {get_name_key(name) for name in (*metadata_names, table.columns[table.key_index], "")}
+    metadata_keys = _list_metadata_keys(table, options)
     candidate_indices = {index for index, name in enumerate(table.columns) if get_name_key(name) not in metadata_keys}
     undecided_indices = set(candidate_indices)
     text_indices: set[int] = set()

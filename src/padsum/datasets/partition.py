@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples
+from padsum.datasets.label_alignment import declare_own_labels
 from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.writer import stream_rows, write_datasets
 from padsum.errors import ConfigError
@@ -27,6 +28,7 @@ def partition_dataset(
     site_sizes: Sequence[float] | None = None,
 ) -> list[Dataset]:
     """Return one data set in memory per hospital, as `assign_rows` divides them."""
+    dataset = declare_own_labels(dataset)
     return [
         replace(
             dataset,
@@ -40,6 +42,7 @@ def partition_dataset(
 
 def write_partition(dataset: Dataset, directories: list[Path], seed: int, concentration: float) -> list[int]:
     """Stream one part into each of `directories`, and return the parts' train example counts."""
+    dataset = declare_own_labels(dataset)
     parts = assign_rows(dataset, len(directories), seed, concentration)
     with inherit_owner(directories[0]), lock_directory(directories[0]):
         write_datasets([stream_rows(path, dataset, rows) for path, rows in zip(directories, parts, strict=True)])

@@ -14,6 +14,7 @@ VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
 
 VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
 X_RAY: Final = "XR"  # Any kind of radiograph.
+OTHER_SOURCES: Final = "*"  # In a job's label map, every source without its own row.
 UNKNOWN_NAMES: Final = (
     *("", "na", "n_a", "nan", "none", "null", "unk", "unknown", "missing", "unspecified"),
     *("not_specified", "not_stated", "not_recorded", "not_available", "not_known"),
@@ -44,10 +45,17 @@ class UnlistedSources(msgspec.Struct, frozen=True):
     These follow from the options and the header, never from the records, since a refusal shows them. `names` are the
     columns, or the layout's fixed findings. `others` says what any further finding is: it cannot occur or is missing
     ("none"), it is a label of its own ("labels"), or it is negative for all labels.
+
+    With "labels", a finding rules out only the `assessed_labels` that its cell does not name. `is_confirmed` marks an
+    import up to 0.5.0, whose layout is unknown. `unselected_names` are the findings that --label has left out, or
+    OTHER_SOURCES.
     """
 
     names: tuple[str, ...] = ()
     others: Literal["none", "labels", "negative"] = "none"
+    assessed_labels: tuple[str, ...] | Literal["all"] = ()
+    is_confirmed: bool = False
+    unselected_names: tuple[str, ...] = ()
 
 
 class Selection(msgspec.Struct, frozen=True):
@@ -66,7 +74,35 @@ def has_labels_from_records(selection: Selection) -> bool:
 
 def may_name_records(selection: Selection) -> bool:
     """Return whether a data set's labels may be the findings that occur in its records, which no text may list."""
-    return selection.unlisted_sources is None or has_labels_from_records(selection)
+    unlisted = selection.unlisted_sources
+    return unlisted is None or unlisted.is_confirmed or has_labels_from_records(selection)
+
+
+def list_undeclared_labels(selection: Selection, labels: Iterable[str]) -> list[str]:
+    """Return the `labels` that an image with another finding may not have been read for. No record affects that."""
+    unlisted = selection.unlisted_sources
+    if unlisted is None or unlisted.others != "labels" or unlisted.assessed_labels == "all":
+        return []
+    keys = set(map(get_name_key, unlisted.assessed_labels))
+    return [label for label in labels if get_name_key(label) not in keys]
+
+
+def describe_undeclared_labels(selection: Selection, labels: Collection[str]) -> str | None:
+    """Return why a data set's cases of one of `labels` may be false negatives for another, or None."""
+    if len(labels) == 1 or not (names := list_undeclared_labels(selection, labels)):
+        return None
+    return (
+        f"joins no job with several labels, since its import does not say whether other findings rule out {names}; "
+        "import it again with --absent negative if each cell names all findings of its image, or else with a --label "
+        "for each finding that the images were read for"
+    )
+
+
+def build_job_label_map(selection: Selection) -> dict[str, tuple[str, ...]]:
+    """Return the import's map, and an empty row for each unselected finding, so that no site makes that positive."""
+    names = selection.unlisted_sources.unselected_names if selection.unlisted_sources else ()
+    listed_keys = set(map(get_name_key, selection.label_map))
+    return selection.label_map | {name: () for name in names if get_name_key(name) not in listed_keys}
 
 
 def expand_views(views: Iterable[str]) -> set[str]:
@@ -107,10 +143,15 @@ def describe_selection_conflict(selection: Selection, job_selection: Selection, 
         )
     job_labels_by_key = {get_name_key(source): names for source, names in job_selection.label_map.items()}
     for source, names in selection.label_map.items():
-        job_names = job_labels_by_key.get(get_name_key(source), names)
-        if set(map(get_name_key, labels)) & (set(map(get_name_key, names)) ^ set(map(get_name_key, job_names))):
+        job_names = job_labels_by_key.get(
+            key := get_name_key(source), job_selection.label_map.get(OTHER_SOURCES, names)
+        )
+        different_keys = set(map(get_name_key, names)) ^ set(map(get_name_key, job_names))
+        # A count may select a label that the job's own data has left out.
+        if set(map(get_name_key, labels)) & (different_keys if job_names else different_keys - {key}):
             return (
                 f"the data set's --label-map has {list(names)} for {source!r}, but job.label_map has {list(job_names)}"
+                + ("" if job_names else "; import it again without that row, or add the row to job.label_map")
             )
     return None
 

@@ -146,6 +146,7 @@ class Source:
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
     unlisted_sources: UnlistedSources = field(default_factory=UnlistedSources)
+    absent_labels: NDArray[np.int8] | None = None  # As in `Examples`.
 
 
 def build_options(values: Mapping[str, Any]) -> SourceOptions:

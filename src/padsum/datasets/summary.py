@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, SPLIT_NAMES, UNKNOWN_ATTRIBUTE, DataError, Dataset
 from padsum.datasets.earlier_imports import UNCONFIRMED_NEGATIVES_MESSAGE, has_unconfirmed_negatives
-from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, format_options
+from padsum.datasets.policy import (
+    UNKNOWN_POLICY_MESSAGE,
+    build_job_label_map,
+    describe_undeclared_labels,
+    format_options,
+)
 
 _CHECK_BATCH_SIZE: Final = 1024
 
@@ -27,7 +32,7 @@ def describe_dataset(dataset: Dataset) -> str:
             *([f"views = {json.dumps(dataset.selection.views)}"] if dataset.selection.views else []),
             *(
                 f"label_map.{json.dumps(source, ensure_ascii=False)} = {json.dumps(names, ensure_ascii=False)}"
-                for source, names in dataset.selection.label_map.items()
+                for source, names in build_job_label_map(dataset.selection).items()
             ),
             "",
             describe_labels(dataset.label_names, [examples.labels for examples in dataset.splits.values()]),
@@ -52,6 +57,8 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
         yield f"The data set {UNKNOWN_POLICY_MESSAGE}."
     if has_unconfirmed_negatives(dataset):
         yield f"The data set {UNCONFIRMED_NEGATIVES_MESSAGE}."
+    if problem := describe_undeclared_labels(dataset.selection, dataset.label_names):
+        yield f"The data set {problem}."
     if selected_names := dataset.selection.views + dataset.selection.modalities:
         yield f"Selected views and modalities: {', '.join(selected_names)}."
     if dataset.image_size:

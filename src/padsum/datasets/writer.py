@@ -155,6 +155,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         patient_secret_id=template.patient_secret_id,
         attribute_names=template.attribute_names,
         alias_count=template.alias_count,
+        has_absent_labels=template.train.absent_labels is not None,
     )
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])

@@ -19,6 +19,7 @@ from padsum.datasets.policy import (
     describe_policy_difference,
     describe_relabeled_source,
     describe_selection_conflict,
+    describe_undeclared_labels,
     describe_unlisted_source,
     has_labels_from_records,
     may_name_records,
@@ -145,6 +146,9 @@ def check_negatives(progress: JobProgress, dataset: Dataset | None) -> None:
         conflict = conflict or describe_relabeled_source(dataset.selection, job.selection, job.labels)
     if conflict:
         raise JobRefusedError(conflict)
+    # For a count, see `align_counted_labels`.
+    if job.kind != "count" and (problem := describe_undeclared_labels(dataset.selection, job.labels)):
+        raise JobRefusedError(f"{describe_dataset(job.dataset)} {problem}")
 
 
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:

@@ -3,14 +3,14 @@
 import logging
 import math
 import secrets
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import ATTRIBUTE_NAMES, MISSING_LABEL, UNKNOWN_ATTRIBUTE, Dataset
-from padsum.datasets.label_alignment import compute_absent_label, find_label_indices
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, UNKNOWN_ATTRIBUTE, Dataset
+from padsum.datasets.label_alignment import align_counted_labels
 from padsum.errors import PadsumError
 from padsum.learning import bounded_statistics, encoding
 from padsum.learning.balancing import build_evaluation_values, build_final_values, build_subgroup_values
@@ -96,8 +96,8 @@ def compute_result(
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
         if model.progress.kind == "count" and dataset is not None:
-            splits = [_add_absent_label(examples, dataset) for examples in _select_read_splits(model, dataset)]
-            totals = count_patients(splits, find_label_indices(dataset, model.job.labels))
+            splits = _select_read_splits(model, align_counted_labels(dataset, model.job.labels))
+            totals = count_patients(splits, range(len(model.job.labels)))
             return LocalResult(choose_count_encoding(model.progress).build_values(totals))
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
@@ -127,14 +127,6 @@ def compute_result(
 def build_failure_result(model: GlobalModel, error: Exception) -> LocalResult:
     signal = failures.VOTE_SIGNAL if model.progress.has_vote_signal else failures.OPAQUE_SIGNAL
     return LocalResult(_create_zeros(model), signal, error)
-
-
-def _add_absent_label(examples: Examples, dataset: Dataset) -> Examples:
-    """Append the label of a finding that occurs in no record. An import up to 0.5.0 may have had no column for it."""
-    column = compute_absent_label(examples.labels)
-    if dataset.selection.unlisted_sources is None:
-        column.fill(MISSING_LABEL)
-    return replace(examples, labels=np.column_stack([examples.labels, column]))
 
 
 def _build_module_result(

@@ -33,7 +33,7 @@ from padsum.config.nodes import (
 from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.datasets.earlier_imports import UNCONFIRMED_NEGATIVES_MESSAGE, has_unconfirmed_negatives
-from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
+from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, describe_undeclared_labels
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.ledger_copies import check_copy_directory, list_dataset_directories, open_ledger
 from padsum.keys.delivery_check import KeyTest, fetch_test_keys
@@ -273,6 +273,8 @@ def _check_data(config: HospitalConfig, directory: Path | None) -> Outcome:
     )
     if len(dataset.train) and has_unconfirmed_negatives(dataset):
         return "warning", f"{detail}. It {UNCONFIRMED_NEGATIVES_MESSAGE}"
+    if len(dataset.train) and (problem := describe_undeclared_labels(dataset.selection, dataset.label_names)):
+        return "warning", f"{detail}. It {problem}"
     return "ok" if len(dataset.train) else "failure", detail
 
 

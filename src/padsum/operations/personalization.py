@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import get_dataset_directories, read_site_settings
 from padsum.datasets.dataset import Dataset, load_dataset
-from padsum.datasets.label_alignment import align_labels
+from padsum.datasets.label_alignment import align_labels, declare_own_labels
 from padsum.errors import ConfigError
 from padsum.formatting import replace_control_characters
 from padsum.learning.admission import check_compatibility, check_negatives
@@ -27,11 +27,12 @@ async def personalize_job(config: HospitalConfig, job_reference: str | None) -> 
     model = load_model((await source.get_model(job_number=await find_job_number(source, job_reference))).model)
     if model.job.dataset not in directories:
         raise ConfigError(f"{config.name} has no data set for job.dataset={model.job.dataset!r}")
-    dataset = align_labels(load_dataset(directories[model.job.dataset]), model.job.labels)
+    dataset = declare_own_labels(load_dataset(directories[model.job.dataset]))
     # The labels must mean what the job's do. The site's limits do not apply, since nothing leaves it.
     job = replace(model.job, subgroups=(), privacy=PrivacySettings(enabled=False))
     check_compatibility(job, job.privacy, (job.trainer,), dataset, None)
     check_negatives(model.progress, dataset)
+    dataset = align_labels(dataset, model.job.labels)
     return personalize_weights(get_tested_weights(model), dataset), dataset
 
 
