@@ -88,7 +88,9 @@ async def measure_rounds(directory: Path, arguments: argparse.Namespace, servers
     clients = []
     for hospital_id in range(arguments.hospitals):
         config = load_hospital_config(directory / f"hospital-{hospital_id}")
-        clients.append(KeyClient(hospital_id, config.keys, config.credentials, config.data_directory))
+        clients.append(
+            KeyClient(hospital_id, config.keys, config.credentials, config.data_directory, config.load_signer())
+        )
         peer_ids = config.list_peer_ids(config.roster)
         clients[-1].set_roster(config.signed_roster, peer_ids)
         while not (await clients[-1].get_stock(peer_ids, 30))[0].all():

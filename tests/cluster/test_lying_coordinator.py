@@ -17,10 +17,10 @@ from padsum.launcher.cluster import LocalCluster, list_daemon_names
 from padsum.masking.layout import build_scheme
 from padsum.masking.policy import Policy
 from padsum.protocol.assignments import MemberAssignment, build_nonce_tree
+from padsum.protocol.hospital.checks import compute_list_digest
 from padsum.protocol.macs import Authenticator, get_mac
 from padsum.protocol.manifests import authenticate_manifest
 from padsum.protocol.round_messages import Acknowledge, Decline, Open, Reject, Response, Unmask
-from padsum.protocol.signing import compute_digest, encode_canonically
 from tests.support.cluster import build_federation_table
 from tests.support.lying_coordinator import LyingCoordinator
 from tests.support.waiting import wait_until_async
@@ -111,8 +111,8 @@ def forge_manifest(sites, plan, manifest):
     return authenticate_manifest(manifest, build_scheme(plan.layout, plan.task, plan.policy), authenticator)
 
 
-def confirm_as_colluders(sites, plan, participant_ids):
-    digest = compute_digest(encode_canonically(participant_ids))
+def confirm_as_colluders(sites, plan, participant_ids, upload_ids):
+    digest = compute_list_digest(participant_ids, upload_ids)
     authenticators = {key: load_authenticator(sites, key, plan) for key in COLLUDER_IDS}
     return {
         key: b"".join(authenticator.create_mac("list", holder_id, digest) for holder_id in plan.layout.holder_ids)
@@ -138,10 +138,10 @@ async def test_split_lists_unmask_at_most_one_list(coordinator, sites, scheme, f
     await coordinator.distribute_pads(plan)
     first_ids, second_ids = HONEST_IDS[:first_count], HONEST_IDS[first_count:]
     first = await coordinator.collect_confirmations(first_ids, plan, ALL_IDS) | confirm_as_colluders(
-        sites, plan, ALL_IDS
+        sites, plan, ALL_IDS, coordinator.upload_ids
     )
     second = await coordinator.collect_confirmations(second_ids, plan, WITHOUT_VICTIM_IDS)
-    second |= confirm_as_colluders(sites, plan, WITHOUT_VICTIM_IDS)
+    second |= confirm_as_colluders(sites, plan, WITHOUT_VICTIM_IDS, coordinator.upload_ids)
 
     coordinator.send_confirmations(first_ids, plan, first)
     if len(first) >= plan.confirmation_threshold:

@@ -8,7 +8,6 @@ import uvloop
 from padsum.clock import get_monotonic_time
 from padsum.events import KeysDelivered
 from padsum.key_server import service
-from padsum.key_server.plan_draw_file import PLAN_DRAWS_FILE_NAME
 from padsum.keys import batch, endpoint
 from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
 from tests.support.keys import read_material, start_key_network
@@ -55,21 +54,6 @@ async def test_each_link_gives_a_sender_one_pad_per_plan(network):
     assert await draw_for_plan(5, [0, 2, 11], b"first") == [2]
     assert await draw_for_plan(0, [5], b"first") == [5]
     assert await draw_for_plan(5, [0, 11], b"second") == [0, 11]
-    await network.stop_servers()
-    for server_id in (0, 1):
-        await network.start_server(server_id)
-    assert await draw_for_plan(5, [0, 1, 10, 11], b"second") == [1, 10]
-
-
-async def test_key_server_that_may_have_forgotten_draws_reports_no_stock_until_their_plans_have_ended(network):
-    await network.stop_server(0)
-    (network.load_config("key-server-0").data_directory / PLAN_DRAWS_FILE_NAME).write_bytes(b"")
-    await network.start_server(0)
-    for elapsed_s, is_serving in ((0, False), (120, True)):
-        network.clock.now += elapsed_s
-        client = network.create_client(0)
-        assert bool((await client.get_stock([1], 30)).stock_bytes[0]) == is_serving
-        assert bool(await client.draw_pads(1, [1], SIZE, 25, 25, bytes([elapsed_s]))) == is_serving
 
 
 async def test_only_the_recipient_gets_the_copy_and_only_for_its_round_and_size(network):

@@ -2,18 +2,25 @@
 
 import asyncio
 import copy
+import shutil
+from functools import partial
 
 import msgspec
 import pytest
 from aiohttp import ClientWebSocketResponse
+from msgspec.structs import replace
 
 from padsum.errors import PadsumError
+from padsum.keys import batch, grants, wire
 from padsum.keys.draw_fence import DRAW_COUNTER_FILE_NAME
-from padsum.keys.wire import EXTENSION_PREFIX, SOCKET_CALL_PATHS, DrawRequest, FetchRequest
+from padsum.keys.wire import EXTENSION_PREFIX, SOCKET_CALL_PATHS, DrawRequest, FetchRequest, decode_delivery_header
+from padsum.operations.authority import load_authority
 from padsum.protocol.job_errors import InvariantError
+from padsum.protocol.key_messages import KeyForward
+from padsum.protocol.roster import sign_roster
 from padsum.scheduling.buffers import DrawSummary
 from tests.support.key_relay import PAD_BYTES
-from tests.support.keys import copy_link_memory, read_material
+from tests.support.keys import copy_link_memory, is_withheld, read_material
 from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
@@ -36,7 +43,7 @@ class Snapshot:
 
     async def draw_material(self, round_id, timeout_s=25):
         pads = await self.client.draw_pads(round_id, [1], PAD_BYTES, 25, timeout_s)
-        return read_material(pads[1]) if pads else None
+        return read_material(pads[1]) if pads and not pads[1].is_withheld else None
 
     def withhold_echoes(self):
         """Return the reports that the connection swallows from now on."""
@@ -116,14 +123,97 @@ async def test_draws_go_on_after_a_failed_write_and_after_the_loss_of_the_counte
         snapshot.counter_path.unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the disk and the leader witness a draw")
 async def test_run_with_its_old_disk_repeats_no_pad_under_a_lying_leader(snapshot):
     material = await snapshot.draw_material(1)
     assert material
     snapshot.resume_run(restores_disk=True)
+    assert await snapshot.draw_material(2) is None
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the link's other end records a grant")
+async def test_link_repeats_no_pad_if_both_ends_are_resumed_with_their_disks_under_a_lying_leader(snapshot, relay):
+    holder_link = relay.clients[1]._buffered_links[0]
+    holder_memory = copy_link_memory(holder_link)
+    material = await snapshot.draw_material(1)
+    assert material
+    snapshot.resume_run(restores_disk=True)
+    vars(holder_link).update(vars(holder_memory))
     repeated_material = await snapshot.draw_material(2)
     with mark_known_issue():
         assert repeated_material != material
+
+
+def intercept_grants(client, handle_payload):
+    """Replace each grant payload that reaches `client` by the result of `handle_payload`, or drop it for None."""
+
+    def handle_forward(message):
+        payloads = [
+            (peer_id, handle_payload(payload) if payload.startswith(grants.GRANT_PREFIX) else payload)
+            for peer_id, payload in message.payloads
+        ]
+        type(client).handle_forward(client, KeyForward([item for item in payloads if item[1]], message.demands))
+
+    client.handle_forward = handle_forward
+
+
+async def test_replayed_grant_releases_no_pad(snapshot):
+    """The leader gives the first run's grant the second run's nonce."""
+
+    def replay_first_mac(payload):
+        macs.append((reply := grants._decode(payload[1:])).mac)
+        return grants._encode_payload(replace(reply, mac=macs[0]))
+
+    macs = []
+    intercept_grants(snapshot.client, replay_first_mac)
+    assert await snapshot.draw_material(1)
+    snapshot.resume_run(restores_disk=True)
+    assert await snapshot.draw_material(2) is None
+
+
+async def test_pad_that_overlaps_a_granted_one_is_withheld(snapshot):
+    assert not (await snapshot.client.draw_pads(1, [1], PAD_BYTES // 2, 25, 25))[1].is_withheld
+    snapshot.resume_run(restores_disk=True)
+    assert await snapshot.draw_material(2) is None
+
+
+async def test_lost_grant_is_requested_again(snapshot):
+    payloads = []
+    intercept_grants(snapshot.client, lambda payload: payloads.append(payload) or (payload if payloads[1:] else None))
+    assert await snapshot.draw_material(1)
+
+
+async def test_withheld_pad_has_no_key_byte_and_gives_its_holder_no_copy(snapshot, relay):
+    intercept_grants(snapshot.client, lambda payload: None)
+    snapshot.client._confirm_draw = lambda *_: asyncio.sleep(0, True)
+    pad = (await snapshot.client.draw_pads(1, [1], PAD_BYTES, 25, 0.1))[1]
+    assert pad.is_withheld and is_withheld(pad.reference) and not any(read_material(pad))
+    assert not await relay.clients[1].fetch_pads(1, {0: pad.reference}, PAD_BYTES)
+
+
+@pytest.mark.parametrize(
+    ("refusals", "expected_states"),
+    [
+        ({(1, 0)}, {1: True, 2: False, 3: False}),
+        ({(3, 1)}, {1: False, 2: False, 3: True}),
+        ({(1, 0), (2, 1)}, {1: True, 3: False}),
+    ],
+)
+async def test_pad_needs_a_second_grant_once_the_implicit_pads_are_fixed(device, relay, refusals, expected_states):
+    """`refusals` has (peer ID, stage). A pad that stands in for a withheld implicit one cannot be withheld itself."""
+
+    async def has_stock():
+        return all((await relay.clients[0].get_stock([1, 2, 3], 30)).outgoing_bytes >= PAD_BYTES)
+
+    relay.member_ids = (0, 1, 2, 3)
+    await device.start_clients()
+    await wait_until_async(has_stock)
+    for peer_id, refused_stage in refusals:
+        link = relay.clients[peer_id]._buffered_links[0]
+        link.grant_pad = lambda stage, *arguments, link=link, refused_stage=refused_stage: (
+            None if stage == refused_stage else type(link).grant_pad(link, stage, *arguments)
+        )
+    pads = await relay.clients[0].draw_pads(1, [1, 2, 3], PAD_BYTES, 25, 100, implicit_count=1)
+    assert {peer_id: pad.is_withheld for peer_id, pad in pads.items()} == expected_states
 
 
 async def test_contributor_that_draws_no_pad_passes_the_checks_too(snapshot):
@@ -180,7 +270,7 @@ async def test_reply_to_another_runs_request_gives_no_pad(network, monkeypatch, 
 
     peer, client = network.create_client(1), network.create_client(0)
     references = [(await peer.draw_pads(round_id, [0], PAD_BYTES, 25, 25))[0].reference for round_id in (1, 2)]
-    fields = {"peer_ids": [1], "round_id": 1, "size_bytes": PAD_BYTES}
+    fields = {"peer_ids": [1], "round_id": 1, "size_bytes": PAD_BYTES, "nonce": bytes(16)}
     other_requests = {
         "draw": DrawRequest(**fields, min_lifetime_s=25.0, void_after_s=25.0, plan_hash=b"first"),
         "fetch": FetchRequest(**fields, key_ids=references[0]),
@@ -193,3 +283,95 @@ async def test_reply_to_another_runs_request_gives_no_pad(network, monkeypatch, 
         assert not await client.fetch_pads(2, {1: references[1]}, PAD_BYTES, WAIT_TIMEOUT_S)
     assert replaced_requests
     assert any("another request" in problem.detail for problem in client.list_problems())
+
+
+async def test_equal_requests_differ_in_their_nonces(network, sent_calls):
+    """A resumed key server may hold the reply to the other run's request, which was made for another update."""
+    client = network.create_client(0)
+    for _ in range(2):
+        await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+    assert len({request["nonce"] for _, request in sent_calls if "plan_hash" in request}) == 2
+
+
+@pytest.fixture
+def sent_calls(monkeypatch):
+    """The socket and the decoded request of each call to a key server."""
+
+    async def record_call(socket, data):
+        calls.append((socket, msgspec.msgpack.decode(data[1:])))
+        await send_bytes(socket, data)
+
+    send_bytes, calls = ClientWebSocketResponse.send_bytes, []
+    monkeypatch.setattr(ClientWebSocketResponse, "send_bytes", record_call)
+    return calls
+
+
+async def test_key_arrives_only_on_new_connections_until_the_cluster_version_is_committed(
+    network, sent_calls, monkeypatch
+):
+    """A key server of 0.5.0 sends no `request_digest`, so a TLS stream from a snapshot could carry any reply."""
+
+    def record_header(*arguments):
+        headers.append(decode_delivery_header(*arguments))
+        return headers[-1]
+
+    headers = []
+    monkeypatch.setattr(batch, "decode_delivery_header", record_header)
+    sender, holder = clients = network.create_client(0), network.create_client(1)
+    for hospital_id, client in enumerate(clients):
+        roster = replace(client._roster.roster, cluster_version=1)
+        client.set_roster(sign_roster(roster, load_authority(network.directory).signer), [1 - hospital_id])
+        assert (await client.get_stock([1 - hospital_id], 25)).stock_bytes[0]
+    for round_id in (1, 2):
+        pad = (await sender.draw_pads(round_id, [1], PAD_BYTES, 25, 25, bytes([round_id]), WAIT_TIMEOUT_S))[1]
+        assert await holder.fetch_pads(round_id, {0: pad.reference}, PAD_BYTES, WAIT_TIMEOUT_S)
+    sockets = [socket for socket, _ in sent_calls]
+    assert [sockets.count(socket) for socket, request in sent_calls if "round_id" in request] == [1] * 4
+    assert not any("nonce" in request for _, request in sent_calls)
+    assert [header.request_digest for header in headers] == [msgspec.UNSET] * 4
+
+
+async def test_reply_without_a_digest_gives_no_pad_once_the_cluster_version_is_committed(network, monkeypatch):
+    monkeypatch.setattr(wire, "compute_request_digest", lambda *_: msgspec.UNSET)
+    assert not await network.create_client(0).draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+
+
+async def test_uploaded_rows_get_their_pads_only_after_the_implicit_pads_have_arrived(network):
+    """Otherwise a snapshot could hold such a pad, and a key server that has forgotten the plan could change its row."""
+
+    async def record_draw(source, round_id, peer_ids, *arguments):
+        events.append(("start", peer_ids))
+        pads = await type(source).draw_pads(source, round_id, peer_ids, *arguments)
+        events.append(("end", peer_ids))
+        return pads
+
+    client, events = network.create_client(5), []
+    for source in client._peer_ids_by_source:
+        source.draw_pads = partial(record_draw, source)
+    pads = await client.draw_pads(1, [0, 6, 1, 7], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S, implicit_count=2)
+    assert len(pads) == 4
+    assert sorted(events[:4]) == [("end", [0]), ("end", [6]), ("start", [0]), ("start", [6])]
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_key_server_with_another_disk_serves_at_once_and_repeats_no_pad(network, tmp_path, is_old):
+    """It serves the plan again. tests/protocol/test_upload_ids.py shows that only one of the uploads is unmasked."""
+    data_directory = network.load_config("key-server-0").data_directory
+    shutil.copytree(data_directory, tmp_path / "old-disk")
+    first_pads = await network.create_client(0).draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+    await network.stop_server(0)
+    shutil.rmtree(data_directory)
+    if is_old:
+        shutil.copytree(tmp_path / "old-disk", data_directory)
+    await network.start_server(0)
+    second_pads = await network.create_client(0).draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+    assert read_material(second_pads[1]) != read_material(first_pads[1])
+
+
+async def test_key_server_supplies_key_without_its_data_directory(network):
+    data_directory = network.load_config("key-server-0").data_directory
+    shutil.rmtree(data_directory)
+    data_directory.touch()
+    client = network.create_client(0)
+    assert await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+    assert (await client.get_stock([1], 25)).stock_bytes[0]

@@ -43,11 +43,14 @@ async def test_reported_stock_covers_as_many_pads_as_it_promises(standard_networ
     assert all([await relay.draw_pad() for _ in range(pad_count)])
 
 
-async def test_pad_that_the_peer_drew_during_a_partition_is_not_reported(standard_network, relay):
+async def test_pad_that_the_peer_drew_during_a_partition_is_not_reported(standard_network, relay, monkeypatch):
     await relay.start_clients(standard_network)
     await relay.wait_for_stock()
     isolated_client = relay.clients.pop(0)
-    assert await relay.draw_pad(1) is not None
+    with monkeypatch.context() as patch:
+        # The isolated holder would otherwise be awaited for its grant until it counts as silent.
+        patch.setattr("padsum.keys.client.DRAW_TIMEOUT_FRACTION", 0.0)
+        assert await relay.draw_pad(1) is not None
     relay.elapsed_s += 3
     stock = await isolated_client.get_stock([1], 30)
     relay.clients[0] = isolated_client

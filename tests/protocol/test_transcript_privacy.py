@@ -40,7 +40,7 @@ def create_plan(layout):
     return RoundPlan(1, 1, 1, b"", TASK, policy, layout, b"", 10.0)
 
 
-def run_round(plan, groups, updates, keys, alter_manifest):
+def run_round(plan, groups, updates, keys, alter_manifest, withheld_links):
     """Return (hospital ID, message) pairs. `keys` is by (sender ID, recipient ID), which is also the key ID."""
     rounds = [HospitalRound(key, plan, ROSTER, SIGNERS[key], lambda: 0.0) for key in HOSPITAL_IDS]
     scheme, transcript, confirmations = build_scheme(plan.layout, TASK, plan.policy), [], {}
@@ -56,6 +56,9 @@ def run_round(plan, groups, updates, keys, alter_manifest):
             peer_id: create_pad((key, peer_id))
             for peer_id in round_.request_pads(updates[key], plan.layout.skips.get(key, ())).peer_ids
         }
+        for peer_id in pads:
+            if (key, peer_id) in withheld_links:
+                pads[peer_id].withhold(bytes(16))
         record_messages(key, round_.mask_update(pads, None))
     manifests = [upload.manifest for _, upload in transcript]
     close = Close(1, Entry(1, b"", 1, 0, 0.0, RoundClosed(1, plan.plan_hash, PARTICIPANT_IDS, b"")), groups)
@@ -63,14 +66,19 @@ def run_round(plan, groups, updates, keys, alter_manifest):
         colluder = Authenticator(0, SIGNERS[0], ROSTER, plan.plan_hash)
         shown = [authenticate_manifest(alter_manifest(key, manifests), scheme, colluder), *manifests[1:]]
         [request] = rounds[key].handle_manifests(split_manifests(1, shown, scheme, [key])[key])
-        pads = {sender_id: create_pad(key_id[:2]) for sender_id, key_id in request.key_ids_by_peer.items()}
+        pads = {
+            sender_id: create_pad(key_id[:2]) for sender_id, key_id in request.key_ids_by_peer.items() if any(key_id)
+        }
         record_messages(key, [*rounds[key].handle_fetched_pads(request, pads), *rounds[key].confirm_list(close)])
         confirmations[key] = transcript[-1][1].macs
     for index, key in enumerate(plan.layout.holder_ids):
         macs = {sender_id: get_mac(item, index) for sender_id, item in confirmations.items()}
         record_messages(key, rounds[key].handle_unmask(Unmask(1, macs)))
     responder_ids = {key for key, message in transcript if isinstance(message, Response)}
-    assert responder_ids == get_responder_ids(plan.layout, PARTICIPANT_IDS)
+    lacking_links = [link for link in withheld_links if link[0] in PARTICIPANT_IDS]
+    if plan.layout.scheme == "graph":
+        lacking_links += [link[::-1] for link in lacking_links if link[1] in PARTICIPANT_IDS]
+    assert responder_ids == set(get_responder_ids(plan.layout, PARTICIPANT_IDS)) - {key for _, key in lacking_links}
     return transcript
 
 
@@ -91,7 +99,7 @@ def split_transcript(coder, transcript):
     return [np.concatenate(matrices, axis=None) for matrices in zip(*parts, strict=True)], remainders
 
 
-def measure_leaks(layout, groups=(), alter_manifest=lambda holder_id, manifests: manifests[0]):
+def measure_leaks(layout, groups=(), alter_manifest=lambda holder_id, manifests: manifests[0], withheld_links=()):
     """Return a function from colluder IDs to each segment's (visible dimension, dimension beyond the honest sum)."""
     plan, generator = create_plan(layout), np.random.default_rng(0)
     scheme = build_scheme(layout, TASK, plan.policy)
@@ -101,7 +109,7 @@ def measure_leaks(layout, groups=(), alter_manifest=lambda holder_id, manifests:
     views, pads, remainders = [], [], []
     for run_updates in updates.astype(np.int8):
         keys = {link: generator.bytes(get_pad_bytes(scheme)) for link in links}
-        transcript = run_round(plan, groups, run_updates, keys, alter_manifest)
+        transcript = run_round(plan, groups, run_updates, keys, alter_manifest, withheld_links)
         view, remainder = split_transcript(RoundCoder(scheme, plan.checksum_context), transcript)
         views.append(view)
         remainders.append(remainder)
@@ -115,7 +123,8 @@ def measure_leaks(layout, groups=(), alter_manifest=lambda holder_id, manifests:
             matrix = np.hstack([np.reshape(array, (len(updates), -1)) for array in columns])
             return compute_rank(matrix, scheme.segments[index].field.prime) - 1
 
-        is_known = [not set(link).isdisjoint(colluder_ids) for link in links]
+        # Another run from a memory snapshot may have revealed a withheld pad.
+        is_known = [link in withheld_links or not set(link).isdisjoint(colluder_ids) for link in links]
         known = [[view[index] for view in views], [pad[index][is_known] for pad in pads], updates[:, colluder_ids]]
         secrets = np.delete(updates, colluder_ids, axis=1)
         total = updates[:, sorted(set(PARTICIPANT_IDS) - set(colluder_ids))].sum(axis=1)
@@ -144,6 +153,25 @@ def test_transcript_reveals_exactly_the_honest_sum(layout, groups):
     get_leaks = measure_leaks(layout, groups)
     for colluder_id in HOSPITAL_IDS:
         assert get_leaks(colluder_id) == [(TASK.length, 0)] * 2
+
+
+@pytest.mark.parametrize(
+    ("layout", "groups", "withheld_links"),
+    [
+        (Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS, spare_count=2), ((0,), (3,)), [(1, 0), (2, 0), (2, 4), (4, 1)]),
+        (Layout("graph", HOSPITAL_IDS, HOSPITAL_IDS, recipients=GRAPH_EDGES), (), [(0, 4), (1, 4)]),
+    ],
+    ids=["striped", "graph"],
+)
+def test_transcript_with_withheld_pads_reveals_exactly_the_honest_sum(layout, groups, withheld_links):
+    get_leaks = measure_leaks(layout, groups, withheld_links=withheld_links)
+    for colluder_id in HOSPITAL_IDS:
+        assert get_leaks(colluder_id) == [(TASK.length, 0)] * 2
+
+
+def test_graph_contributor_whose_listed_edges_are_withheld_reveals_nothing():
+    layout = Layout("graph", HOSPITAL_IDS, HOSPITAL_IDS, recipients=GRAPH_EDGES)
+    assert [visible for visible, _ in measure_leaks(layout, withheld_links=[(0, 1), (0, 2)])(3)] == [0, 0]
 
 
 def test_colluder_that_gives_each_holder_another_part_learns_only_the_honest_sum():

@@ -18,6 +18,7 @@ from padsum.masking.policy import Policy
 from padsum.masking.segments import choose_vector_format
 from padsum.masking.task import Task
 from tests.masking.rank import is_spanning
+from tests.support.keys import is_withheld
 
 MIN_SUM_SIZE = 10
 CHECK_PRIME = 65521
@@ -268,8 +269,8 @@ class Checker:
             self._memories[process].updates[upload["manifest"][0]],
         )
         self._check_members([hospital_id], round_.job_id, label)
-        self._check_mask(round_.plan, upload["payload"], label)
         key_ids = upload["manifest"][3]
+        self._check_mask(round_.plan, upload["payload"], sum(map(is_withheld, key_ids)), label)
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):
             return
         self._check_use(process, round_id, key_ids, label)
@@ -299,7 +300,7 @@ class Checker:
         if not round_.responses:
             self.require(self._is_list_safe(round_), "P7", f"{label} unmasks a list with too few links")
         round_.responses[holder_id] = response
-        self._check_mask(round_.plan, response["payload"], label)
+        self._check_mask(round_.plan, response["payload"], 0, label)
         key_ids = self._memories[process].consumed_key_ids[round_id]
         self._check_use(process, round_id, key_ids, label)
         expected_ids = [key for key in listed_ids if holder_id in self._get_recipient_ids(round_.uploads[key])]
@@ -346,7 +347,7 @@ class Checker:
     def _get_recipient_ids(self, upload):
         return {self._keys[key_id].recipient_id for key_id in upload["manifest"][3]}
 
-    def _check_mask(self, plan, payload, label):
+    def _check_mask(self, plan, payload, withheld_count, label):
         """Examine the symbols, since their packed high bits are mostly zero if the prime is just above a power of 2."""
         scheme = build_scheme(
             *msgspec.convert([plan["layout"], plan["task"], plan["policy"]], tuple[Layout, Task, Policy])
@@ -355,7 +356,11 @@ class Checker:
         symbols, offset = b"", 0
         for segment in scheme.segments:
             count = row_count * segment.row_length
-            symbols += segment.field.decode(payload[offset:][: segment.field.get_encoded_size(count)], count).tobytes()
+            values = segment.field.decode(payload[offset:][: segment.field.get_encoded_size(count)], count)
+            rows = values.reshape(row_count, segment.row_length)
+            # Each withheld pad leaves one row empty.
+            empty_indexes = [index for index, row in enumerate(rows) if not row.any()][:withheld_count]
+            symbols += b"".join(row.tobytes() for index, row in enumerate(rows) if index not in empty_indexes)
             offset += segment.field.get_encoded_size(count)
         self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in symbols, "P1", f"{label} is not masked")
 

@@ -72,7 +72,7 @@ class KeyClient:
     async def close(self):
         pass
 
-    async def draw_pads(self, round_id, peer_ids, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s):
+    async def draw_pads(self, round_id, peer_ids, size_bytes, min_lifetime_s, void_after_s, **_):
         service, generator, requested_at = self._service, self._timeline.generator, self._process.time()
         await self._wait_for_network()
         now, pads = self._timeline.now, {}

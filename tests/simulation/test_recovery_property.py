@@ -1,15 +1,19 @@
+import asyncio
+from functools import partial
 from typing import NamedTuple
 from unittest import mock
 
 import pytest
 
+from padsum.keys import grants
 from padsum.keys.client import KeyClient
+from padsum.protocol.roster import Roster
 from tests.simulation.devices import DeviceService
 from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
 from tests.simulation.test_sequences import run_until
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from tests.support.keys import is_withheld
 from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 8
@@ -117,36 +121,61 @@ def test_devices_that_hold_no_key_for_the_peer_stall_the_rounds_and_are_reported
     assert any("dec_keys returned status=400" in detail for detail in problem_details)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a site's links and its peers' do not take turns")
 def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round(monkeypatch, problem_details):
-    """Such a device delays the rounds, is reported, and breaks no other promise."""
-    serve_call = DeviceService.serve_call
+    """Such a device delays the rounds until the sites have detected it, and breaks no other promise."""
+    serve_call, detected_at, drop_times = DeviceService.serve_call, 20.0, []
 
     def drop_unfetched_keys(self, machine, peer_id, call, request):
         if call == "enc_keys":
-            self.copies = {
-                (pool, key_id): key
-                for (pool, key_id), key in self.copies.items()
-                if pool[0] != machine.node_id and pool[1] != peer_id
-            }
+            for copy_id in [key for key in self.copies if key[0][0] == machine.node_id or key[0][1] == peer_id]:
+                del self.copies[copy_id]
+                drop_times.append(simulation.timeline.now)
         return serve_call(self, machine, peer_id, call, request)
 
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
+    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
-    wait_reasons = set()
+    wait_reasons, early_round_ids = set(), set()
 
     def has_ended():
         jobs = (job for machine in simulation.coordinators if machine.term for job in machine.term.leader.jobs.values())
         wait_reasons.update(job.wait.reason for job in jobs if job.wait)
-        return simulation.timeline.now >= 60.0
+        if simulation.timeline.now < detected_at:
+            early_round_ids.update(simulation.checker.saved_rounds)
+        return simulation.timeline.now >= detected_at + 60.0
 
     monkeypatch.setattr(simulation, "_wait_for_progress", lambda: simulation.build_result(0.0))
-    result = simulation.run(lambda _: run_until(simulation, has_ended, 61.0))
+    result = simulation.run(lambda _: run_until(simulation, has_ended, detected_at + 61.0))
     assert any(reason.startswith("key shortage") for reason in wait_reasons)
     assert any("dec_keys returned status=400" in detail for detail in problem_details)
-    # A copy survives only if it is fetched before the next draw at either end.
-    with mark_known_issue():
-        assert result.counts["saved_rounds"] >= 60.0 // simulation.settings.interval_s
+    assert max(drop_times) < detected_at
+    assert result.counts["saved_rounds"] - len(early_round_ids) >= 60.0 // simulation.settings.interval_s
+
+
+def test_rounds_go_on_when_a_holder_of_buffered_pads_falls_silent_after_the_plan(monkeypatch):
+    """The first holder's pads are implicit, so each sender replaces one. The checker verifies every sum."""
+
+    def ignore_first_holder(self, peer_id, link, payload):
+        is_request = isinstance(grants._decode(payload[1:]), grants.GrantRequest)
+        is_ignored = is_request and asyncio.get_running_loop().machine.node_id == 0
+        return None if is_ignored else handle_payload(self, peer_id, link, payload)
+
+    handle_payload = grants.PadGrants.handle_payload
+    monkeypatch.setattr(grants.PadGrants, "handle_payload", ignore_first_holder)
+    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
+    simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
+
+    def has_sum_with_withheld_pads():
+        rounds = (simulation.checker.rounds[key] for key in simulation.checker.saved_rounds)
+        return any(
+            is_withheld(item)
+            for round_ in rounds
+            for upload in round_.uploads.values()
+            for item in upload["manifest"][3]
+        )
+
+    monkeypatch.setattr(simulation, "_wait_for_progress", lambda: simulation.build_result(0.0))
+    simulation.run(lambda _: run_until(simulation, has_sum_with_withheld_pads, 40.0))
 
 
 # Below that size, spares and skips cost no key, so the tiny model's rounds would survive a stall of real ones.

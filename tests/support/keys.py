@@ -39,6 +39,11 @@ def read_material(pad):
     return bytes(pad._get_material())
 
 
+def is_withheld(reference):
+    """The reference of a buffered pad ends with a MAC of 12 bytes, unless the pad has had no grant."""
+    return reference.endswith(bytes(12))
+
+
 def copy_link_memory(link):
     """Return the BufferedLink as a snapshot of its process holds it."""
     blocks = [*link._outgoing._blocks, *link._incoming._blocks]
@@ -98,9 +103,8 @@ class KeyNetwork:
 
     def create_client(self, hospital_id, **setting_changes):
         config = self.load_config(f"hospital-{hospital_id}")
-        client = KeyClient(
-            hospital_id, replace(config.keys, **setting_changes), config.credentials, config.data_directory
-        )
+        settings = replace(config.keys, **setting_changes)
+        client = KeyClient(hospital_id, settings, config.credentials, config.data_directory, config.load_signer())
         self._stack.push_async_callback(client.close)
         client.set_roster(config.signed_roster, config.list_peer_ids(config.roster))
         return client

@@ -49,6 +49,8 @@ class LyingCoordinator:
         self.refusals = {}
         self._connections = {}
         self.assignments = {}
+        # Of the last plan's uploads, by hospital ID.
+        self.upload_ids = {}
         self._plans = {}
         self._confirmed_lists = {}
         self._transcript = []
@@ -113,6 +115,7 @@ class LyingCoordinator:
         self._plans[plan.plan_hash] = plan
         self.send_plan(hospital_ids, plan)
         uploads = await self.receive(hospital_ids, round_messages.Upload)
+        self.upload_ids = {hospital_id: upload.manifest.upload_id for hospital_id, upload in uploads.items()}
         return {hospital_id: upload.manifest for hospital_id, upload in uploads.items()}
 
     def split_manifests(self, holder_ids, plan, manifests):

@@ -13,6 +13,7 @@ from padsum.masking.coder import RoundCoder
 from padsum.masking.layout import build_scheme, get_pad_bytes
 from padsum.masking.pad import Pad, consume_pads
 from padsum.masking.segments import get_pad_format
+from tests.support.keys import is_withheld
 
 
 def reduce_matrix(matrix, prime):
@@ -63,7 +64,8 @@ class RoundArithmetic:
         points = [holder_ids.index(key) for key in self.list_recipients(manifest)]
         skipped_points = [holder_ids.index(key) for key in manifest.skipped_ids]
         implicit_count = self._anchor_count - len(skipped_points)
-        anchors = (*skipped_points, *points[:implicit_count])
+        withheld_points = [point for point, item in zip(points, manifest.key_ids, strict=True) if is_withheld(item)]
+        anchors = (*skipped_points, *[point for point in points if point not in withheld_points][:implicit_count])
         pads = [Pad(b"", bytearray(material[:size_bytes]), math.inf) for material in materials]
         symbols = consume_pads(pads, get_pad_format(self._scheme.segments), 0.0, are_copies=True)
         uploads, terms = [], []
@@ -74,6 +76,7 @@ class RoundArithmetic:
             term[points] -= pad_rows
             evaluator = build_evaluator(prime, len(holder_ids), self._term_count, anchors)
             shares = (evaluator @ np.vstack([term[list(anchors)], stripes])).astype(np.int64)
+            term[withheld_points] = shares[withheld_points]
             uploads.append(((shares - term)[points[implicit_count:]] % prime).astype(segment.field.dtype))
             if manifest.sender_id in holder_ids:
                 term[holder_ids.index(manifest.sender_id)] = shares[holder_ids.index(manifest.sender_id)]

@@ -10,6 +10,7 @@ import numpy as np
 
 from padsum.datapath.blobs import BlobReceiver
 from padsum.keys import etsi, wire
+from padsum.keys.grants import GRANT_PREFIX
 from padsum.keys.link import LinkMessage
 from padsum.protocol.messages import BlobPart, decode_coordinator_message, decode_hospital_message
 from padsum.transport.connection import MAX_FRAME_BYTES
@@ -114,6 +115,8 @@ class KeyDecoder:
 def decode_key_offers(report):
     """Yield ((stream ID, index), key ID) for each buffered key that a KeyReport announces."""
     for payload in report.payloads.values():
+        if payload.startswith(GRANT_PREFIX):
+            continue
         message = msgspec.msgpack.decode(payload, type=LinkMessage)
         for offer in message.offers:
             for index, key_id in enumerate(offer.key_ids, offer.first_index):

@@ -20,6 +20,7 @@ from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.site import LearningSite
 from padsum.learning.trainer import Plugin
 from padsum.protocol.model import Model
+from padsum.protocol.signing import Signer
 from padsum.storage import FileWriter, append_durably, lock_directory, rewrite_durably
 from padsum.transport.tls import Credentials, create_client_context
 
@@ -44,7 +45,7 @@ class HospitalEnvironment:
     `get_training_delay` lengthens each computation, but occupies no training worker.
     """
 
-    create_key_client: Callable[[int, KeySettings, Credentials, Path], KeyClient] = KeyClient
+    create_key_client: Callable[[int, KeySettings, Credentials, Path, Signer], KeyClient] = KeyClient
     random_bytes: Callable[[int], bytes] = os.urandom
     start_thread: Callable[[Callable[[], None]], object] = _start_thread
     create_tls_context: Callable[[Credentials], ssl.SSLContext] = create_client_context

@@ -12,8 +12,6 @@ from padsum.key_server.service import DrawOptions, KeyService
 from padsum.keys.wire import (
     KEY_ID_SIZE,
     MAX_BATCH_BYTES,
-    UNRECORDED_DRAWS_STATUS,
-    UNRECORDED_DRAWS_TEXT,
     BatchRequest,
     DrawRequest,
     FetchRequest,
@@ -57,11 +55,11 @@ class BatchApi:
         options = DrawOptions(message.round_id, message.min_lifetime_s, message.void_after_s)
         service, peer_ids = self._service, message.peer_ids
         if message.plan_hash:
-            peer_ids = await service.plan_draws.claim_links(
-                hospital_id, message.plan_hash, peer_ids, message.void_after_s
+            peer_ids = service.plan_draws.claim_links(
+                hospital_id, message.plan_hash, peer_ids, message.void_after_s, service.links.clock()
             )
         delivery = await service.draw_keys(hospital_id, peer_ids, message.size_bytes, options)
-        return b"".join([delivery.material, encode_delivery_header(delivery.header, body), trailer])
+        return b"".join([delivery.material, encode_delivery_header(delivery.header, message, body), trailer])
 
     async def _fetch_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
         message = self._read_request(hospital_id, body, _decode_fetch)
@@ -70,7 +68,7 @@ class BatchApi:
         header, materials = self._service.fetch_round_keys(
             hospital_id, message.peer_ids, message.key_ids, message.size_bytes, message.round_id
         )
-        reply = b"".join([*materials, encode_delivery_header(header, body), trailer])
+        reply = b"".join([*materials, encode_delivery_header(header, message, body), trailer])
         zero_buffers(materials)
         return reply
 
@@ -82,9 +80,6 @@ class BatchApi:
         stock_bytes, rates = np.zeros(len(pools), "<i8"), np.zeros(len(pools), "<f8")
         if len(pools):
             self._service.drain.record_stock_call(hospital_id)
-        # A plan's timeout is at most the `min_lifetime_s` of the stock from which it is made.
-        if len(pools) and not self._service.plan_draws.can_serve_plans(message.min_lifetime_s):
-            raise ApiError(UNRECORDED_DRAWS_STATUS, UNRECORDED_DRAWS_TEXT)
         is_link = (pools != NO_POOL) & (not self._service.drain.is_active)
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)

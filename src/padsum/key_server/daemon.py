@@ -1,7 +1,7 @@
 """The key server process."""
 
 import asyncio
-from contextlib import AsyncExitStack, closing
+from contextlib import ExitStack, closing
 from functools import partial
 
 from padsum.audit.log import AuditLog, open_audit_log
@@ -52,7 +52,7 @@ async def run_key_server(
 
     The caller may change `links` at any time from this event loop.
     """
-    async with AsyncExitStack() as stack:
+    with ExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory))
         if observer is None:
             audit_log = open_audit_log(config.audit_directory, config.audit_retention_days, config.data_directory)
@@ -64,9 +64,6 @@ async def run_key_server(
         # The roster file marks the first start for `create_link_table`, so it precedes the first delivery.
         await membership.writer.wait_for_writes()
         membership.require_current_machine()
-        stack.push_async_callback(service.plan_draws.close_file)
-        if not config.supply.standard_only:
-            await service.plan_draws.open_file(config.data_directory)
         application = create_application(service, membership, config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):
@@ -78,7 +75,7 @@ async def run_key_server(
                     # With exit code 1 its supervisor starts it again, in case the new bundle has replaced this one.
                     membership.require_current_machine(PadsumError)
                     service.copies.void_overdue(service.links.clock())
-                    service.plan_draws.schedule_removal()
+                    service.plan_draws.remove_expired(service.links.clock())
             except asyncio.CancelledError:
                 await service.drain.wait_until_unused(service.links.clock)
                 # No write may outlast the directory lock.

@@ -11,8 +11,8 @@ import numpy as np
 from padsum.events import KeysDelivered, Observer
 from padsum.key_server.copies import Copy, CopyStore, Draw
 from padsum.key_server.draining import Drain
-from padsum.key_server.draw_recorder import DrawRecorder
 from padsum.key_server.links import NO_POOL, LinkTable
+from padsum.key_server.plan_draws import PlanDraws
 from padsum.keys.wire import KEY_ID_SIZE, MAX_VOID_AFTER_S, DeliveryHeader, split_key_ids
 
 # From this size on (3 ms) the kernel's generator runs in a worker thread, so that it does not block other requests.
@@ -49,7 +49,7 @@ class KeyService:
     def __init__(self, links: LinkTable, observer: Observer) -> None:
         self.links = links
         self.copies = CopyStore()
-        self.plan_draws = DrawRecorder(links.clock)
+        self.plan_draws = PlanDraws()
         self.drain = Drain(self.copies)
         self._observer = observer
         self._draw_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)

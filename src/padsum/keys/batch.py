@@ -2,11 +2,13 @@
 
 import asyncio
 import math
+import os
 from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 import numpy as np
+from msgspec import UNSET
 
 from padsum.clock import get_monotonic_time
 from padsum.keys.endpoint import MAX_TIMEOUT_S, MAX_TRANSFER_S, Endpoint, Reply, is_task_running
@@ -19,9 +21,9 @@ from padsum.keys.wire import (
     KEY_ID_SIZE,
     MAX_VOID_ROUNDS,
     MIN_KEY_BYTES,
-    UNRECORDED_DRAWS_STATUS,
-    UNRECORDED_DRAWS_TEXT,
+    NONCE_BYTES,
     BatchRequest,
+    DeliveryRequest,
     DrawRequest,
     FetchRequest,
     StockReply,
@@ -57,6 +59,8 @@ _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
 class BatchSource:
     def __init__(self, endpoint: Endpoint, health_tests: HealthTests) -> None:
         self.endpoint = endpoint
+        # Whether the committed cluster version allows a request's `nonce`.
+        self.sends_nonces = False
         self._problems = endpoint.problems
         self._health_tests = health_tests
         # A round that drops out of these queues, or whose request is lost, is voided by its timeout instead.
@@ -239,6 +243,7 @@ class BatchSource:
             max_transfer_s,
             is_urgent=True,
             min_timeout_s=min_timeout_s,
+            needs_new_connection=isinstance(request, DeliveryRequest) and request.nonce is UNSET,
         )
         if reply is not None and self.endpoint.latency_s > SLOW_LATENCY_S:
             detail = f"a reply takes {self.endpoint.latency_s:.1f} s, so frequent rounds avoid these links if they can"
@@ -247,28 +252,31 @@ class BatchSource:
             self._problems.clear_problem(KeyProblemCause.SLOW_REPLIES)
         if reply is not None and reply.status != 200:
             self.endpoint.log_error_reply(reply)
-            is_unrecorded = reply.status == UNRECORDED_DRAWS_STATUS
-            self._report_error(
-                call, UNRECORDED_DRAWS_TEXT if is_unrecorded else f"{call} returned status={reply.status}"
-            )
+            self._report_error(call, f"{call} returned status={reply.status}")
             return None
         return reply
 
     async def _request_pads(
         self,
         call: str,
-        request: DrawRequest | FetchRequest,
+        request: DeliveryRequest,
         pad_bytes: int,
         max_transfer_s: float,
         min_timeout_s: float,
     ) -> dict[int, Pad] | None:
-        """Return None without a valid reply."""
+        """Return None without a valid reply.
+
+        A run from a memory snapshot has the TLS state of another run, and could take a reply to that run's request.
+        So the reply must cover a new nonce, or else arrive on a new connection.
+        """
+        if self.sends_nonces:
+            request = msgspec.structs.replace(request, nonce=os.urandom(NONCE_BYTES))
         key_bytes = request.size_bytes
         if (reply := await self._send_request(call, request, key_bytes, max_transfer_s, min_timeout_s)) is None:
             return None
         try:
             header = decode_delivery_header(reply.body, key_bytes)
-            if header.request_digest not in (b"", compute_request_digest(_encode(request))):
+            if header.request_digest != compute_request_digest(request, _encode(request)):
                 raise ValueError("it answers another request, as after a resume from a memory snapshot")
             if not set(request.peer_ids).issuperset(header.peer_ids):
                 raise ValueError("it holds key of a link that the request did not name")

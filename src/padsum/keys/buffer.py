@@ -1,4 +1,4 @@
-"""Device key that waits in memory for a round. Every operation that returns key removes it from the buffer."""
+"""Device key that waits in memory for a round. A key leaves the buffer before its bytes are read."""
 
 import math
 from bisect import insort
@@ -50,6 +50,11 @@ class KeyBuffer:
     def add_block(self, block: Block) -> None:
         insort(self._blocks, block, key=lambda each: each.first_index)
         self._min_requested_at = min(self._min_requested_at, block.requested_at)
+
+    def find_range(self, first_index: int, end_index: int) -> list[Block]:
+        """Return views of the keys that are present in [first_index, end_index), for their IDs."""
+        ranges = ((max(first_index, item.first_index), min(end_index, item.end_index), item) for item in self._blocks)
+        return [block.slice_keys(start, end) for start, end, block in ranges if start < end]
 
     def take_range(self, first_index: int, end_index: int) -> list[Block]:
         """Remove and return the keys that are present in [first_index, end_index)."""

@@ -11,13 +11,16 @@ import msgspec
 import numpy as np
 
 from padsum.clock import get_monotonic_time
+from padsum.compatibility import SNAPSHOT_CLUSTER_VERSION
 from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.errors import PadsumError
-from padsum.keys.batch import BatchSource
+from padsum.keys.batch import DRAW_TIMEOUT_FRACTION, BatchSource
+from padsum.keys.call_turns import TURN_PREFIX
 from padsum.keys.device import get_call_path
 from padsum.keys.draw_fence import DrawCounter, DrawFence
 from padsum.keys.endpoint import Endpoint, is_task_running
+from padsum.keys.grants import GRANT_PREFIX, GrantWait, PadGrants
 from padsum.keys.health import HealthTests
 from padsum.keys.link import BufferedLink
 from padsum.keys.repeat_guard import RepeatGuard
@@ -30,7 +33,9 @@ from padsum.keys.totals import KeyTotalsFile
 from padsum.keys.wire import HEALTH_PATH, MAX_ROSTER_BYTES, ROSTER_PATH, KeyServerHealth
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
+from padsum.protocol.macs import Authenticator
 from padsum.protocol.roster import SignedRoster
+from padsum.protocol.signing import Signer
 from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.scheduling.slow_links import SLOW_LATENCY_S
@@ -67,8 +72,11 @@ class KeyClient:
     `set_roster` first, on the event loop, and keep `run` running.
     """
 
-    def __init__(self, hospital_id: int, settings: KeySettings, credentials: Credentials, data_directory: Path) -> None:
+    def __init__(
+        self, hospital_id: int, settings: KeySettings, credentials: Credentials, data_directory: Path, signer: Signer
+    ) -> None:
         self._hospital_id = hospital_id
+        self._signer = signer
         self._configured_settings = self._settings = settings
         self._data_directory = data_directory
         self._roster: SignedRoster | None = None
@@ -87,6 +95,8 @@ class KeyClient:
         self._draws = DrawSummary()
         self._session_count = 0
         self._fence: DrawFence | None = None
+        self._grants = PadGrants(self._create_authenticator, self._send_payloads)
+        self._needs_grants = False
         self._send: Callable[[KeyReport], object] = lambda _: None
         self._is_connected: Callable[[], bool] = lambda: False
         self._forwarded_at = math.inf
@@ -108,6 +118,12 @@ class KeyClient:
             sae_ids = self._settings.get_sae_ids(self._hospital_id, device, ids, roster.roster)
             sae_ids_by_source[self._find_or_create_source(device, sae_ids[ids[0]])] = sae_ids
         self._set_links(sae_ids_by_source)
+        self._needs_grants = is_committed = roster.roster.cluster_version >= SNAPSHOT_CLUSTER_VERSION
+        for source in sae_ids_by_source:
+            if isinstance(source, BatchSource):
+                source.sends_nonces = is_committed
+            elif is_committed:
+                cast(StandardSource, source).call_turns.send_payloads = self._send_payloads
         self._draw_limit_bytes_per_s = self._settings.get_draw_limit(self._hospital_id, self._sources_by_peer)
         self._push_roster()
 
@@ -169,13 +185,21 @@ class KeyClient:
         now = get_monotonic_time()
         self._check_leader_silence(now)
         self._forwarded_at = now
+        replies: list[dict[int, bytes]] = []
         for peer_id, payload in message.payloads:
             if peer_id == self._hospital_id and self._fence is not None:
                 self._fence.handle_echo(payload)
-            elif (link := self._buffered_links.get(peer_id)) is not None:
-                link.handle_payload(payload, now)
-                if link.received_offers:
-                    cast(StandardSource, self._sources_by_peer[peer_id]).start_fetch(peer_id)
+            elif (link := self._buffered_links.get(peer_id)) is None:
+                continue
+            elif payload.startswith(GRANT_PREFIX) and not payload.startswith(TURN_PREFIX):
+                if reply := self._grants.handle_payload(peer_id, link, payload):
+                    if not replies or peer_id in replies[-1]:
+                        replies.append({})
+                    replies[-1][peer_id] = reply
+            else:
+                cast(StandardSource, self._sources_by_peer[peer_id]).handle_payload(peer_id, payload, now)
+        for payloads in replies:
+            self._send_payloads(payloads)
 
     def list_problems(self) -> list[KeyProblem]:
         return [
@@ -193,22 +217,32 @@ class KeyClient:
         void_after_s: float,
         plan_hash: bytes = b"",
         min_timeout_s: float = 0.0,
+        implicit_count: int = 0,
+        spare_count: int = 0,
     ) -> dict[int, Pad]:
         """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`.
 
-        A key server gives no second pad on a link for the same `plan_hash`. A device cannot check that, so buffered
-        pads pass a DrawFence. Raise InvariantError if another run from a memory snapshot has drawn, and PadsumError if
-        the fence fails a draw without `peer_ids`, whose empty result would count as complete.
+        Each pad is generated or granted after the value that it masks is fixed (docs/memory-snapshots.md). Those values
+        depend on the first `implicit_count` pads that are not withheld, so the other pads follow in a second stage.
+        A buffered pad without a grant is withheld. The round can do without `spare_count` of those.
+
+        Raise InvariantError if another run from a memory snapshot has drawn, and PadsumError if the DrawFence fails a
+        draw without `peer_ids`, whose empty result would count as complete.
         A key server without a reply is awaited for at least `min_timeout_s`.
         """
-        peer_ids, session_count = tuple(peer_ids), self._session_count
-        requests = [
-            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s)
-            for source, group in self._group_peers(peer_ids).items()
-        ]
-        pads = self._merge_pads(await gather_results(requests))
+
+        async def draw_from_sources(ids: Iterable[int]) -> dict[int, Pad]:
+            requests = [
+                source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s, plan_hash, min_timeout_s)
+                for source, group in self._group_peers(ids).items()
+            ]
+            return self._merge_pads(await gather_results(requests))
+
+        peer_ids, session_count = tuple(dict.fromkeys(peer_ids)), self._session_count
+        buffered_ids = self._buffered_links.keys() & peer_ids
+        pads = await draw_from_sources(key for key in peer_ids if key in buffered_ids)
         # In a graph, the peers' buffered pads mask the update too, even if this hospital draws none.
-        needs_fence = self._buffered_links and (pads or not peer_ids)
+        needs_fence = self._buffered_links and (pads or not buffered_ids)
         if needs_fence and not await self._confirm_draw(session_count, void_after_s):
             if not peer_ids:
                 raise PadsumError("the draw counter's write or the leader's echo has failed")
@@ -216,8 +250,22 @@ class KeyClient:
                 pad.destroy()
             return {}
         # A failed link keeps its buffer, from which another run may have drawn this round's pad.
-        if all(peer_id in pads or peer_id not in self._buffered_links for peer_id in peer_ids):
+        if len(pads) == len(buffered_ids):
             self._draws = self._draws.add_round(round_id)
+        wait = GrantWait(spare_count, min_timeout_s / 2, DRAW_TIMEOUT_FRACTION * void_after_s)
+        if needs_grants := self._needs_grants:
+            await self._grants.withhold_ungranted(pads, 0, wait)
+        usable_ids = [key for key in peer_ids if key not in pads or not pads[key].is_withheld]
+        explicit_pads = {key: pads[key] for key in peer_ids[implicit_count:] if key in pads and key in usable_ids}
+        for stage_ids in (usable_ids[:implicit_count], usable_ids[implicit_count:]):
+            pads |= await draw_from_sources(key for key in stage_ids if key not in buffered_ids)
+        if needs_grants and implicit_count:
+            wait = wait._replace(spare_count=spare_count - (len(peer_ids) - len(usable_ids)))
+            await self._grants.withhold_ungranted(explicit_pads, 1, wait)
+            # A pad that stands in for an implicit one cannot be replaced again, since the values are fixed.
+            for key in usable_ids[:implicit_count]:
+                if key in pads and pads[key].is_withheld:
+                    pads.pop(key).destroy()
         return pads
 
     async def fetch_pads(
@@ -285,11 +333,17 @@ class KeyClient:
         """`session_count` is that from before the draw."""
         if self._fence is None or session_count != self._session_count or not self._is_connected():
             return False
-        return await self._fence.confirm_draw(self._send_nonce, timeout_s)
+        # The leader returns a payload for this hospital itself.
+        return await self._fence.confirm_draw(lambda nonce: self._send_payloads({self._hospital_id: nonce}), timeout_s)
 
-    def _send_nonce(self, nonce: bytes) -> None:
-        """The leader returns a payload for this hospital itself. That of 0.5.0 also reads the report's problems."""
-        self._send(KeyReport({self._hospital_id: nonce}, tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])))
+    def _send_payloads(self, payloads: dict[int, bytes]) -> None:
+        """The leader takes the problems of any report for the current ones."""
+        if self._is_connected():
+            self._send(KeyReport(payloads, tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])))
+
+    def _create_authenticator(self) -> Authenticator:
+        """A grant names its nonce and its keys, and so needs no plan hash."""
+        return Authenticator(self._hospital_id, self._signer, cast(SignedRoster, self._roster).roster, b"")
 
     def _check_leader_silence(self, now: float) -> None:
         """The leader answers every report. A session can end and restart between two polls."""
@@ -304,7 +358,8 @@ class KeyClient:
     def _get_poll_interval(self) -> float:
         if not self._buffered_links:
             return REPORT_INTERVAL_S
-        is_filling = any(isinstance(source, StandardSource) and source.is_filling for _, source in self._sources)
+        sources = (source for _, source in self._sources if isinstance(source, StandardSource))
+        is_filling = any(source.is_filling or source.call_turns.is_busy for source in sources)
         return POLL_INTERVAL_S / FILLING_POLL_FACTOR if is_filling else POLL_INTERVAL_S
 
     def _set_links(self, sae_ids_by_source: dict[KeySource, dict[int, str]]) -> None:

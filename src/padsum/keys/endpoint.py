@@ -55,7 +55,9 @@ class Reply(NamedTuple):
 class Transfer:
     """The progress of one reply, on the connection that carries it."""
 
-    def __init__(self) -> None:
+    def __init__(self, needs_new_connection: bool = False) -> None:
+        # Only a SocketEndpoint reads it.
+        self.needs_new_connection = needs_new_connection
         self._socket: socket.socket | None = None
         self._received_bytes = 0
 
@@ -116,6 +118,7 @@ class Endpoint:
         *,
         is_urgent: bool = False,
         min_timeout_s: float = 0.0,
+        needs_new_connection: bool = False,
     ) -> Reply | None:
         """POST `body`, or GET if it is None. Return None without a reply.
 
@@ -136,7 +139,7 @@ class Endpoint:
                 return None
             timeout_s = MIN_TIMEOUT_S + 2 * self._get_peak_latency(now) if is_urgent else math.inf
             timeout_s = min(max(timeout_s, min_timeout_s), MAX_TIMEOUT_S) + max_reply_bytes / MIN_SERVER_BYTES_PER_S
-            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + MAX_TIMEOUT_S
+            transfer, limit_s = Transfer(needs_new_connection), max(timeout_s, max_transfer_s) + MAX_TIMEOUT_S
             task: asyncio.Task[Reply | None] = self.start_task(
                 self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
             )

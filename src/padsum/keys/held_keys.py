@@ -14,13 +14,15 @@ class DropDetector:
     """
 
     def __init__(self) -> None:
+        # Whether the calls take turns with those of other links.
+        self.takes_turns = False
         # The index of the first key that the running trial may have.
         self._trial_index: int | None = None
         self._has_passed_trial = False
         self._serial_until = -math.inf
 
     def is_serial(self, now: float) -> bool:
-        return self._trial_index is not None or now < self._serial_until
+        return self.takes_turns or self._trial_index is not None or now < self._serial_until
 
     def record_receipt(
         self,

@@ -15,6 +15,7 @@ import math
 import secrets
 import zlib
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Annotated, NamedTuple
 
@@ -51,6 +52,8 @@ MAC_KEY_BYTES = 32
 # CRC-32 of the key IDs, which tells other keys from damaged ones, and the MAC.
 _CRC_BYTES = 4
 _MAC_BYTES = KEY_ID_SIZE - _CRC_BYTES
+# In the reference of a pad that its sender has withheld, or has yet to be granted.
+_NO_MAC = bytes(_MAC_BYTES)
 _INDEX_BITS = 40
 _COUNT_BITS = 24
 INDEX_LIMIT = 2**_INDEX_BITS
@@ -136,6 +139,13 @@ class _PendingOffer:
     timeout_s: float = FIRST_RECEIPT_TIMEOUT_S
 
 
+class _Grant(NamedTuple):
+    """`indexes` spans the pad's keys. `nonces` has the one that each stage has been granted to."""
+
+    indexes: range
+    nonces: dict[int, bytes]
+
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(LinkMessage).decode
 
@@ -151,6 +161,8 @@ class BufferedLink:
         # The device's limit when the last keys were drawn.
         self.max_key_per_request = MAX_OFFER_KEY_COUNT
         self.drop_detector = DropDetector()
+        # When a direction last lost its newest key, which no later call on this link can have dropped.
+        self.last_call_lost_at = -math.inf
         self.needs_grant, self.granted_bytes_per_s = False, math.inf
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
@@ -171,6 +183,8 @@ class BufferedLink:
         # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
         self._known_offers: dict[int, tuple[int, Receipt | None]] = {}
         self._unsent_receipts: dict[int, Receipt] = {}
+        # By reference. An item stays for as long as one of its keys may be in `_incoming`.
+        self._grants: dict[bytes, _Grant] = {}
         self._sent_state: LinkState | None = None
         self._sent_at = -math.inf
 
@@ -187,6 +201,14 @@ class BufferedLink:
     def peer_end_index(self) -> int:
         """Changes whenever the peer is heard to have drawn key."""
         return self._peer_end_index
+
+    @property
+    def next_index(self) -> int:
+        return self._next_index
+
+    @property
+    def has_pending_offer(self) -> bool:
+        return bool(self._pending_offers)
 
     @property
     def has_failed_offer(self) -> bool:
@@ -265,6 +287,8 @@ class BufferedLink:
         gap_starts = [offer.first_index, *(block.end_index for block in blocks)]
         gap_ends = [*(block.first_index for block in blocks), offer.end_index]
         receipt = Receipt(offer.first_index, [gap for gap in zip(gap_starts, gap_ends, strict=True) if gap[0] < gap[1]])
+        if gap_starts[-1] < offer.end_index == self._peer_end_index:
+            self.last_call_lost_at = received.received_at
         self._known_offers[offer.first_index] = (offer.end_index, receipt)
         self._unsent_receipts[offer.first_index], self.is_message_urgent = receipt, True
 
@@ -282,6 +306,19 @@ class BufferedLink:
         mac = _compute_mac(self._hospital_id, self._peer_id, blocks)
         return self._join_pad(blocks, size_bytes, _encode_ranges(self._stream_id, blocks) + mac)
 
+    def grant_pad(self, stage: int, nonce: bytes, reference: bytes) -> bytes | None:
+        """Return the key IDs of a peer's pad, or None if one of its keys is absent or granted to another `nonce`."""
+        blocks = [block for ends in self._decode_ranges(reference) for block in self._incoming.find_range(*ends)]
+        if not blocks or _encode_ranges(self._peer.stream_id, blocks) + _NO_MAC != reference:
+            return None
+        if reference not in self._grants:
+            first_index, end_index = min(item.first_index for item in blocks), max(item.end_index for item in blocks)
+            if any(first_index < other.stop and other.start < end_index for other, _ in self._grants.values()):
+                return None
+            self._grants[reference] = _Grant(range(first_index, end_index), {})
+        is_granted = self._grants[reference].nonces.setdefault(stage, nonce) == nonce
+        return b"".join([block.key_ids for block in blocks]) if is_granted else None
+
     def fetch_pad(self, reference: bytes, size_bytes: int) -> Pad | None:
         """Return the copy of a peer's pad. The keys that `reference` names are gone afterwards, on failure too.
 
@@ -289,7 +326,8 @@ class BufferedLink:
         """
         blocks = self._take_copies(reference)
         if (
-            _encode_ranges(self._peer.stream_id, blocks) != reference[:-_MAC_BYTES]
+            reference.endswith(_NO_MAC)
+            or _encode_ranges(self._peer.stream_id, blocks) != reference[:-_MAC_BYTES]
             or sum(len(block.material) for block in blocks) < MAC_KEY_BYTES + size_bytes
         ):
             destroy_blocks(blocks)
@@ -431,11 +469,14 @@ class BufferedLink:
             self._known_offers = {
                 index: each for index, each in self._known_offers.items() if each[0] > state.released_index
             }
+            self._grants = {key: each for key, each in self._grants.items() if each.indexes.stop > state.released_index}
 
     def _handle_receipt(self, receipt: Receipt, now: float) -> None:
         if (pending := self._pending_offers.pop(receipt.first_index, None)) is not None:
             for first_index, end_index in receipt.missing_ranges:
                 self._outgoing.destroy_range(first_index, end_index)
+                if end_index == self._next_index:
+                    self.last_call_lost_at = pending.requested_at
             indexes = range(pending.offer.first_index, pending.offer.end_index)
             self.drop_detector.record_receipt(
                 indexes, receipt.missing_ranges, self._next_index, self.max_key_per_request, now
@@ -481,16 +522,19 @@ class BufferedLink:
 
     def _destroy_copies(self) -> None:
         self._incoming.destroy_range(0, INDEX_LIMIT)
-        self._known_offers, self._unsent_receipts = {}, {}
+        self._known_offers, self._unsent_receipts, self._grants = {}, {}, {}
         self.copies_id = _generate_id()
 
-    def _take_copies(self, reference: bytes) -> list[Block]:
-        blocks = []
+    def _decode_ranges(self, reference: bytes) -> Iterator[tuple[int, int]]:
+        """Yield the first and the end index of each range in the peer's current stream."""
         for part in split_key_ids(reference[:-KEY_ID_SIZE]):
             rest, key_count = divmod(int.from_bytes(part), 2**_COUNT_BITS)
             stream_id, first_index = divmod(rest, INDEX_LIMIT)
             if stream_id == self._peer.stream_id:
-                blocks += self._incoming.take_range(first_index, first_index + key_count)
+                yield first_index, first_index + key_count
+
+    def _take_copies(self, reference: bytes) -> list[Block]:
+        blocks = [block for ends in self._decode_ranges(reference) for block in self._incoming.take_range(*ends)]
         if blocks:
             self._peer_usable_index = max(self._peer_usable_index, blocks[-1].end_index)
         return blocks
@@ -509,6 +553,11 @@ class BufferedLink:
             reference=reference,
             requested_at=requested_at,
         )
+
+
+def remove_mac(reference: bytes) -> bytes:
+    """Return a reference that depends on no key byte. A holder destroys the copy that it names, and gets no pad."""
+    return reference[:-_MAC_BYTES] + _NO_MAC
 
 
 def _check_health(blocks: list[Block]) -> None:

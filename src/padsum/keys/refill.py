@@ -10,6 +10,7 @@ from padsum.config.keys import KeyDevice
 from padsum.formatting import format_bytes
 from padsum.keys.admission import KeyAdmission
 from padsum.keys.buffer import destroy_blocks
+from padsum.keys.call_turns import CallTurns
 from padsum.keys.device import DeviceApi, DrawnKeys
 from padsum.keys.device_peer import PAD_MARGIN_FACTOR, DevicePeer
 from padsum.keys.draining import NEVER_EMPTY_TEXT, drain_pool
@@ -42,6 +43,7 @@ class Refiller:
         self, endpoint: Endpoint, device: KeyDevice, api: DeviceApi, admission: KeyAdmission, totals: KeyTotals
     ) -> None:
         self.detector = SharingDetector()
+        self.call_turns = CallTurns()
         self._endpoint = endpoint
         self._problems = endpoint.problems
         self._device = device
@@ -58,13 +60,15 @@ class Refiller:
         """Read the status, and draw until the buffer is full or the pool is empty."""
         while True:
             peer.refill_started_at = math.inf
-            async with self._turns.take_turn() if self.is_shared(peer) else contextlib.nullcontext():
-                peer.refill_started_at = get_monotonic_time()
-                if (draw := await self._plan_draw(peer)) is None:
-                    return
-                drawn = await self._draw_keys(peer, draw)
-            is_drawn = drawn is not None and await self._buffer_keys(peer, drawn)
-            self._record_result(peer, draw, is_drawn)
+            async with self.call_turns.take_turn(peer.peer_id, peer.link):
+                async with self._turns.take_turn() if self.is_shared(peer) else contextlib.nullcontext():
+                    peer.refill_started_at = get_monotonic_time()
+                    if (draw := await self._plan_draw(peer)) is None:
+                        return
+                    await self.call_turns.wait_for_peer(peer.peer_id)
+                    drawn = await self._draw_keys(peer, draw)
+                is_drawn = drawn is not None and await self._buffer_keys(peer, drawn)
+                self._record_result(peer, draw, is_drawn)
             if is_drawn and peer.link.drop_detector.is_serial(get_monotonic_time()):
                 return
             if not (draw.has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
@@ -104,6 +108,7 @@ class Refiller:
                     destroy_blocks(blocks)
                     blocks = []
             link.add_copies(received, blocks)
+            self.call_turns.end_peer_turn(peer.peer_id)
 
     async def _plan_draw(self, peer: DevicePeer) -> _Draw | None:
         now, status, is_shared = get_monotonic_time(), peer.status, self.is_shared(peer)

@@ -3,7 +3,6 @@
 See journal/decisions/key-delivery-speed.md.
 """
 
-import os
 import ssl
 
 import aiohttp
@@ -11,7 +10,6 @@ import aiohttp
 from padsum.clock import get_monotonic_time
 from padsum.keys.endpoint import KEEPALIVE_TIMEOUT_S, Endpoint, Transfer
 from padsum.keys.wire import (
-    EXTENSION_PREFIX,
     HEALTH_PATH,
     MAX_BATCH_BYTES,
     MAX_BATCH_LINKS,
@@ -27,8 +25,6 @@ from padsum.transport.tls import Address
 
 _MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + get_max_reply_bytes(MAX_BATCH_LINKS)
 _CLOSE_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.1)
-_STOCK_CALL_INDEX = SOCKET_CALL_PATHS.index(f"{EXTENSION_PREFIX}/stock")
-_PING_NONCE_BYTES = 16
 
 
 class SocketEndpoint(Endpoint):
@@ -56,7 +52,7 @@ class SocketEndpoint(Endpoint):
         if body is None or path not in SOCKET_CALL_PATHS:
             return await super()._transfer_bytes(path, body, max_reply_bytes, transfer)
         request = bytes([SOCKET_CALL_PATHS.index(path)]) + body
-        while self._idle_sockets:
+        while self._idle_sockets and not transfer.needs_new_connection:
             socket, used_at = self._idle_sockets.pop()
             if get_monotonic_time() - used_at > KEEPALIVE_TIMEOUT_S:
                 self.start_task(socket.close())
@@ -67,7 +63,7 @@ class SocketEndpoint(Endpoint):
                 pass  # The server has closed the idle socket. If it did read the call, only that call's key is lost.
         try:
             socket = await self._session.ws_connect(
-                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT, autoping=False
+                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT
             )
         except aiohttp.WSServerHandshakeError as error:
             raise ConnectionError(
@@ -87,27 +83,19 @@ class SocketEndpoint(Endpoint):
     async def _send_call(
         self, socket: aiohttp.ClientWebSocketResponse, request: bytes, transfer: Transfer
     ) -> tuple[int, bytearray]:
-        """Key counts only if a pong with a new nonce follows it.
-
-        A run from a memory snapshot has the TLS state of an earlier run, and would accept a recording of its replies.
-        """
         transfer.set_socket(socket.get_extra_info("socket"))
-        nonce = None if request[0] == _STOCK_CALL_INDEX else os.urandom(_PING_NONCE_BYTES)
         try:
             await socket.send_bytes(request)
-            if nonce is not None:
-                await socket.ping(nonce)
             message = await socket.receive()
             if message.type is not aiohttp.WSMsgType.BINARY or len(message.data) < SOCKET_TRAILER.size:
                 raise ConnectionResetError("the socket closed before the reply")
-            if nonce is not None:
-                pong = await socket.receive()
-                if pong.type is not aiohttp.WSMsgType.PONG or pong.data != nonce:
-                    raise ConnectionResetError("no pong with the request's nonce follows the reply")
         except BaseException:
             self.start_task(socket.close())
             raise
-        self._idle_sockets.append((socket, get_monotonic_time()))
+        if transfer.needs_new_connection:
+            self.start_task(socket.close())
+        else:
+            self._idle_sockets.append((socket, get_monotonic_time()))
         status, self.roster_version = SOCKET_TRAILER.unpack(message.data[-SOCKET_TRAILER.size :])
         return status, bytearray(memoryview(message.data)[: -SOCKET_TRAILER.size])
 

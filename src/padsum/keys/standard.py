@@ -67,6 +67,7 @@ class StandardSource:
         self._busy_peers: set[DevicePeer] = set()
         self._admission = KeyAdmission(device, self._peers, self._problems, health_tests, seen_ids, guard)
         self._refiller = Refiller(endpoint, device, self._api, self._admission, totals)
+        self.call_turns = self._refiller.call_turns
         self._generating_count = 0
         self._polled_at = get_monotonic_time()
         self._undeclared_ids: set[int] = set()
@@ -186,14 +187,14 @@ class StandardSource:
         if is_complete:
             self._report_undeclared_pools(now)
             self._wake_idle_links(now)
+            self.call_turns.poll({peer.peer_id: peer.link for peer in peers}, now)
         for peer in peers:
             self._update_link(peer, is_usable, now)
         if is_complete:
             elapsed_s, self._polled_at = min(now - self._polled_at, MAX_POLL_GAP_S), now
             share_draw_limit(peers, self._device.draw_limit_bytes_per_s or math.inf, elapsed_s, now)
-        # The emptiest buffer gets the first turn at a shared pool.
         due_peers = [peer for peer in peers if self._is_refill_due(peer, now)]
-        for peer in sorted(due_peers, key=lambda peer: peer.get_fill_fraction(now)):
+        for peer in sorted(due_peers, key=lambda peer: self._get_refill_rank(peer, now)):
             refill = self._refiller.drain_pool if self._is_drain_due(peer, now) else self._refiller.refill_buffer
             peer.draw_task, peer.refill_started_at = self.endpoint.start_task(refill(peer)), now
         self.polled_peers, self._busy_peers = peers, {peer for peer in peers if peer.is_busy(now)}
@@ -204,6 +205,14 @@ class StandardSource:
         for peer in self._peers.values():
             peer.link.start_session(now)
             peer.timer.restart_ramp(now)
+
+    def handle_payload(self, peer_id: int, payload: bytes, now: float) -> None:
+        """`payload` is a LinkMessage or a TurnMessage. Each reader ignores the other kind."""
+        link = self._peers[peer_id].link
+        link.handle_payload(payload, now)
+        self.call_turns.handle_payload(peer_id, payload, now)
+        if link.received_offers:
+            self.start_fetch(peer_id)
 
     def start_fetch(self, peer_id: int) -> None:
         """Fetch the copies of the keys that the peer has offered."""
@@ -219,6 +228,7 @@ class StandardSource:
         link.is_accepting = is_usable and peer.status is not None and now >= peer.refused_until
         link.is_accepting &= self._admission.is_pool_fresh(peer, now)
         link.rate_bytes_per_s = self._get_rate(peer)
+        link.drop_detector.takes_turns = self.call_turns.is_needed(peer.peer_id, now)
         if link.received_offers:
             self.start_fetch(peer.peer_id)
         if not (buffers and buffers.default.target_bytes and link.is_accepting) or peer.copies_id != link.copies_id:
@@ -233,6 +243,12 @@ class StandardSource:
             return peer.demand.group_bytes_per_s / 2 * peer.activity.is_working
         # A rate of 0 would mean a dead link.
         return max(peer.timer.estimator.rate, float(peer.peer_id in self._undeclared_ids and peer.activity.is_working))
+
+    def _get_refill_rank(self, peer: DevicePeer, now: float) -> tuple[float, int]:
+        """The emptiest buffer gets the first turn at a shared pool. Sites that take turns start at different peers."""
+        if peer.link.drop_detector.takes_turns:
+            return peer.peer_id < self._hospital_id, peer.peer_id
+        return peer.get_fill_fraction(now), 0
 
     def _is_drain_due(self, peer: DevicePeer, now: float) -> bool:
         return not self._admission.is_pool_fresh(peer, now + self._device.require_key_age_s() / 2)

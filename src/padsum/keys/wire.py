@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 KEY_ID_SIZE = 16
+NONCE_BYTES = 16
 # Shorter keys are too short for the health tests.
 MIN_KEY_BYTES = 32
 # One stripe of 100 million symbols of 24 bits.
@@ -30,9 +31,6 @@ SOCKET_PATH = f"{EXTENSION_PREFIX}/socket"
 SOCKET_CALL_PATHS = tuple(f"{EXTENSION_PREFIX}/{call}" for call in ("draw", "fetch", "stock"))
 # A WebSocket reply is the call's body, then its HTTP status and the roster version.
 SOCKET_TRAILER = struct.Struct("<HQ")
-# The reply to a stock call while the server can serve no plan.
-UNRECORDED_DRAWS_STATUS = 507
-UNRECORDED_DRAWS_TEXT = "it cannot write its record of draws, or waits out an incomplete one, as after a power loss"
 
 RoundId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
@@ -57,18 +55,21 @@ class BatchRequest(Struct, frozen=True, kw_only=True):
     void_round_ids: Annotated[list[RoundId], Meta(max_length=MAX_VOID_ROUNDS)] = []
 
 
-class DrawRequest(BatchRequest, frozen=True, kw_only=True):
+class DeliveryRequest(BatchRequest, frozen=True, kw_only=True):
     round_id: RoundId
     size_bytes: KeySize
+    # From SNAPSHOT_CLUSTER_VERSION on. It is new in each request, and asks for the reply's `request_digest`.
+    nonce: Annotated[bytes, Meta(max_length=NONCE_BYTES)] | UnsetType = UNSET
+
+
+class DrawRequest(DeliveryRequest, frozen=True, kw_only=True):
     min_lifetime_s: Seconds
     void_after_s: Seconds
     # Empty for a test draw, which masks nothing and may be repeated.
     plan_hash: Annotated[bytes, Meta(max_length=32)] = b""
 
 
-class FetchRequest(BatchRequest, frozen=True, kw_only=True):
-    round_id: RoundId
-    size_bytes: KeySize
+class FetchRequest(DeliveryRequest, frozen=True, kw_only=True):
     # One ID per element of `peer_ids`, concatenated.
     key_ids: bytes
 
@@ -93,8 +94,7 @@ class DeliveryHeader(Struct, frozen=True):
     peer_ids: list[int]
     key_ids: bytes
     lifetimes_s: list[float]
-    # See `compute_request_digest`. Key servers of 0.5.0 send none, and its hospitals ignore it.
-    request_digest: bytes = b""
+    request_digest: bytes | UnsetType = UNSET
 
 
 _HEADER_LENGTH = struct.Struct("<I")
@@ -103,14 +103,14 @@ _MAX_HEADER_BYTES_PER_LINK = 64
 _header_decoder = msgspec.msgpack.Decoder(DeliveryHeader)
 
 
-def compute_request_digest(request_body: bytes) -> bytes:
+def compute_request_digest(request: DeliveryRequest, request_body: bytes) -> bytes | UnsetType:
     """Two runs from one memory snapshot share a TLS stream, so one can receive the reply to the other's request."""
-    return hashlib.sha256(request_body).digest()
+    return UNSET if request.nonce is UNSET else hashlib.sha256(request_body).digest()
 
 
-def encode_delivery_header(header: DeliveryHeader, request_body: bytes) -> bytes:
+def encode_delivery_header(header: DeliveryHeader, request: DeliveryRequest, request_body: bytes) -> bytes:
     """Return what follows the keys in the reply to `request_body`: the header, then the header's length."""
-    header = msgspec.structs.replace(header, request_digest=compute_request_digest(request_body))
+    header = msgspec.structs.replace(header, request_digest=compute_request_digest(request, request_body))
     encoded_header = msgspec.msgpack.encode(header)
     return encoded_header + _HEADER_LENGTH.pack(len(encoded_header))
 

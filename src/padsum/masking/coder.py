@@ -91,6 +91,13 @@ class RoundCoder:
     def get_tag(self, tags: bytes, row_index: int) -> bytes:
         return tags[row_index * self.tag_size : (row_index + 1) * self.tag_size]
 
+    def replace_withheld_pads(
+        self, sender_id: int, update: IntegerVector, pads: Segmented, skipped_ids: Collection[int], rows: Sequence[int]
+    ) -> None:
+        """Call this before the tags of `pads` are computed."""
+        for field, stripes, segment_pads in zip(self._fields, self.build_stripes(sender_id, update), pads, strict=True):
+            self.scheme.replace_withheld_pads(field, sender_id, stripes, segment_pads, skipped_ids, rows)
+
     def mask_update(
         self, sender_id: int, update: IntegerVector, pads: Segmented, skipped_ids: Collection[int]
     ) -> tuple[bytes, Segmented]:

@@ -5,7 +5,7 @@ hospital must respond.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -68,6 +68,17 @@ class GraphScheme:
     def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         self.get_recipient_ids(sender_id, skipped_ids)
         return ()
+
+    def replace_withheld_pads(
+        self,
+        field: Field,
+        sender_id: int,
+        stripes: Symbols,
+        pads: Symbols,
+        skipped_ids: Collection[int],
+        withheld_rows: Sequence[int],
+    ) -> None:
+        """The upload has no rows. The sender must not respond to a list with the recipient of a withheld pad."""
 
     def mask_stripes(
         self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]

@@ -36,7 +36,7 @@ class Pad:
     for buffered key, which was requested before its round.
     """
 
-    __slots__ = ("_material", "expires_at", "key_id", "reference", "requested_at", "size")
+    __slots__ = ("_material", "expires_at", "is_withheld", "key_id", "reference", "requested_at", "size")
 
     def __init__(
         self,
@@ -55,6 +55,7 @@ class Pad:
         self.requested_at = requested_at
         self.size = len(view)
         self.expires_at = expires_at
+        self.is_withheld = False
         self._material: memoryview | None = view
 
     def __repr__(self) -> str:
@@ -66,6 +67,11 @@ class Pad:
     @property
     def is_destroyed(self) -> bool:
         return self._material is None
+
+    def withhold(self, reference: bytes) -> None:
+        """Zero the material, so that it masks nothing. `reference` must give the peer no copy."""
+        self._get_material()[:] = bytes(self.size)
+        self.is_withheld, self.reference = True, reference
 
     def destroy(self) -> None:
         """Zero the material. Calling this again has no effect."""

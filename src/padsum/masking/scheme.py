@@ -1,6 +1,6 @@
 """The interface of a masking scheme. Every method is a pure function, and every message is linear in its inputs."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -45,6 +45,17 @@ class Scheme(Protocol):
 
     def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         """Return, in increasing order, the rows of the masked sum to which the rows of the sender's upload add."""
+
+    def replace_withheld_pads(
+        self,
+        field: Field,
+        sender_id: int,
+        stripes: Symbols,
+        pads: Symbols,
+        skipped_ids: Collection[int],
+        withheld_rows: Sequence[int],
+    ) -> None:
+        """Overwrite `withheld_rows` of `pads`, which no recipient has, so that the others alone hide the stripes."""
 
     def mask_stripes(
         self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]

@@ -5,7 +5,7 @@ the stripes. The others are fixed by zero at each skipped holder, and by minus t
 masked share of those "implicit" recipients is therefore zero, and is not uploaded. docs/protocol.md has the proof.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
@@ -131,6 +131,29 @@ class StripedScheme:
 
     def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         return self._assign_points(sender_id, skipped_ids).uploaded
+
+    def replace_withheld_pads(
+        self,
+        field: Field,
+        sender_id: int,
+        stripes: Symbols,
+        pads: Symbols,
+        skipped_ids: Collection[int],
+        withheld_rows: Sequence[int],
+    ) -> None:
+        """The first other pads fix the polynomial. Each withheld one becomes minus its share, so its row is zero."""
+        points = self._assign_points(sender_id, skipped_ids)
+        recipients, implicit_count = points.implicit + points.uploaded, len(points.implicit)
+        rows = [row for row in range(len(recipients)) if row not in withheld_rows]
+        if len(rows) < implicit_count:
+            raise SchemeError(f"pad_count={len(rows)} is below the {implicit_count} that the polynomial needs")
+        anchor_rows, target_rows = rows[:implicit_count], [*withheld_rows, *rows[implicit_count:]]
+        implicit, uploaded = (tuple(recipients[row] for row in group) for group in (anchor_rows, target_rows))
+        encoder = _build_encoder(field, points._replace(implicit=implicit, uploaded=uploaded), self.stripe_count)
+        for columns in self._split_columns(stripes.shape[-1]):
+            inputs = np.concatenate([stripes[:, columns], pads[anchor_rows, columns]], dtype=field.float_dtype)
+            pads[list(withheld_rows), columns] = field.multiply_matrices(-encoder[: len(withheld_rows)], inputs)
+            inputs.fill(0)
 
     def mask_stripes(
         self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]

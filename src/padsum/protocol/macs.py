@@ -1,4 +1,4 @@
-"""MACs from one hospital to another, on the manifests and the participant list of one plan.
+"""MACs from one hospital to another, on a plan's manifests and participant list, and on the grants of buffered pads.
 
 Their keys come from the roster keys, never from pads: key offers are unsigned, so a leader could offer a colluder's
 key as an honest hospital's.
@@ -13,7 +13,7 @@ from padsum.protocol.signing import Signer, encode_canonically
 
 MAC_BYTES = 16
 
-MacPurpose = Literal["manifest", "list"]
+MacPurpose = Literal["manifest", "list", "grant request", "grant"]
 
 
 def get_mac(macs: bytes, index: int) -> bytes:

@@ -6,6 +6,8 @@ from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from padsum.masking.coder import get_payload_size, get_tag_size
 from padsum.masking.layout import get_pad_bytes
@@ -16,6 +18,7 @@ from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import Manifest, Manifests
 
 KEY_ID_BYTES = 16
+UPLOAD_ID_BYTES = 8
 # A buffered pad and its MAC key are joined from keys of at least 256 bits, and its reference ends with the MAC.
 MIN_KEY_BYTES = 32
 
@@ -26,6 +29,11 @@ class ManifestPart(NamedTuple):
     skipped_ids: tuple[int, ...]
     key_id: bytes
     tag: bytes
+    upload_id: bytes
+
+    @property
+    def statement(self) -> tuple[object, ...]:
+        return self if self.upload_id else self[:-1]
 
 
 @lru_cache(maxsize=8)
@@ -53,12 +61,11 @@ def authenticate_manifest(manifest: Manifest, scheme: Scheme, authenticator: Aut
     skipped_ids, tag_size = manifest.skipped_ids, get_tag_size(scheme)
     recipient_ids = scheme.get_recipient_ids(manifest.sender_id, skipped_ids)
     tags = _split_bytes(manifest.tags, tag_size)
-    parts = {key: (skipped_ids, *pad) for key, *pad in zip(recipient_ids, manifest.key_ids, tags, strict=True)}
-    padless_part = ManifestPart(skipped_ids, b"", bytes(tag_size))
-    macs = (authenticator.create_mac("manifest", key, parts.get(key, padless_part)) for key in scheme.holder_ids)
-    return Manifest(
-        manifest.plan_hash, manifest.sender_id, skipped_ids, manifest.key_ids, manifest.tags, b"".join(macs)
-    )
+    pads = dict(zip(recipient_ids, zip(manifest.key_ids, tags, strict=True), strict=True))
+    no_pad = b"", bytes(tag_size)
+    parts = {key: ManifestPart(skipped_ids, *pads.get(key, no_pad), manifest.upload_id) for key in scheme.holder_ids}
+    macs = (authenticator.create_mac("manifest", key, part.statement) for key, part in parts.items())
+    return replace(manifest, macs=b"".join(macs) + manifest.upload_id)
 
 
 def verify_manifest(manifest: Manifest, plan: RoundPlan, scheme: Scheme) -> None:
@@ -71,7 +78,7 @@ def verify_manifest(manifest: Manifest, plan: RoundPlan, scheme: Scheme) -> None
     pad_count = len(scheme.get_recipient_ids(sender_id, manifest.skipped_ids))
     if len(manifest.key_ids) != pad_count or len(manifest.tags) != get_tag_size(scheme) * pad_count:
         raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list {pad_count=}")
-    if len(manifest.macs) != MAC_BYTES * len(scheme.holder_ids):
+    if len(manifest.macs) - MAC_BYTES * len(scheme.holder_ids) not in (0, UPLOAD_ID_BYTES):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} does not have one MAC per holder")
     if not all(manifest.key_ids) or _has_malformed_key_id(manifest.key_ids, scheme):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} has a malformed key ID")
@@ -88,7 +95,10 @@ def split_manifests(
     key_ids[has_pad] = np.fromiter(chain.from_iterable(manifest.key_ids for manifest in manifests), object)
     tags = np.zeros(has_pad.shape, f"V{get_tag_size(scheme)}")
     tags[has_pad] = np.frombuffer(b"".join(manifest.tags for manifest in manifests), tags.dtype)
-    macs = np.frombuffer(b"".join(manifest.macs for manifest in manifests), f"V{MAC_BYTES}").reshape(has_pad.shape)
+    mac_data = b"".join(manifest.macs[: MAC_BYTES * len(scheme.holder_ids)] for manifest in manifests)
+    macs = np.frombuffer(mac_data, f"V{MAC_BYTES}").reshape(has_pad.shape)
+    upload_ids = b"".join(manifest.upload_id or bytes(UPLOAD_ID_BYTES) for manifest in manifests)
+    has_upload_ids = any(manifest.upload_id for manifest in manifests)
     return {
         holder_id: Manifests(
             round_id,
@@ -97,6 +107,7 @@ def split_manifests(
             tuple(key_ids[:, index].tolist()),
             tags[:, index].tobytes(),
             macs[:, index].tobytes(),
+            upload_ids if has_upload_ids else UNSET,
         )
         for index, holder_id in enumerate(scheme.holder_ids)
         if holder_id in holder_ids
@@ -108,14 +119,16 @@ def read_manifest_parts(
 ) -> tuple[dict[int, ManifestPart], set[int]]:
     """Return each sender's first authentic part, and the senders that have none. `authenticator` is the holder's."""
     count, tag_size = len(message.sender_ids), get_tag_size(scheme)
-    sizes = len(message.skips), len(message.key_ids), len(message.tags), len(message.macs)
-    if sizes != (count, count, count * tag_size, count * MAC_BYTES) or _has_malformed_key_id(message.key_ids, scheme):
+    upload_ids = _split_bytes(message.upload_ids, UPLOAD_ID_BYTES) if message.upload_ids else [b""] * count
+    sizes = len(message.skips), len(message.key_ids), len(upload_ids), len(message.tags), len(message.macs)
+    expected_sizes = count, count, count, count * tag_size, count * MAC_BYTES
+    if sizes != expected_sizes or _has_malformed_key_id(message.key_ids, scheme):
         raise ProtocolError(f"the manifests of sender_count={count} are malformed")
     if outsider_ids := set(message.sender_ids).difference(plan.layout.contributor_ids):
         raise ProtocolError(f"hospital_ids={sorted(outsider_ids)} are not contributors of round_id={plan.round_id}")
     parts: dict[int, ManifestPart] = {}
-    claims = map(ManifestPart, message.skips, message.key_ids, _split_bytes(message.tags, tag_size))
+    claims = map(ManifestPart, message.skips, message.key_ids, _split_bytes(message.tags, tag_size), upload_ids)
     for sender_id, part, mac in zip(message.sender_ids, claims, _split_bytes(message.macs, MAC_BYTES), strict=True):
-        if authenticator.is_authentic("manifest", sender_id, part, mac):
+        if authenticator.is_authentic("manifest", sender_id, part.statement, mac):
             parts.setdefault(sender_id, part)
     return parts, set(message.sender_ids) - parts.keys()

@@ -10,6 +10,7 @@ from padsum.masking.scheme import Groups
 from padsum.protocol.assignments import MemberAssignment
 from padsum.protocol.costs import JobId
 from padsum.protocol.log import Entry
+from padsum.protocol.macs import MAC_BYTES
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
@@ -34,7 +35,8 @@ class Open(BaseMessage, frozen=True):
 class Manifest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The pads that a contributor drew, in the order of the scheme's recipients.
 
-    `tags` has one tag per pad. `macs` has one MAC per holder, on that holder's part.
+    `tags` has one tag per pad. `macs` has one MAC per holder, on that holder's part. From SNAPSHOT_CLUSTER_VERSION on
+    it ends with the upload ID, which is shorter than a MAC: an array cannot omit a field for an earlier release.
     """
 
     plan_hash: bytes
@@ -43,6 +45,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     key_ids: tuple[bytes, ...]
     tags: bytes
     macs: bytes = b""
+
+    @property
+    def upload_id(self) -> bytes:
+        """It tells the uploads of two runs from one memory snapshot apart."""
+        return self.macs[len(self.macs) // MAC_BYTES * MAC_BYTES :]
 
 
 class Upload(BaseMessage, frozen=True):
@@ -65,6 +72,7 @@ class Manifests(BaseMessage, frozen=True):
     key_ids: tuple[bytes, ...]
     tags: bytes
     macs: bytes
+    upload_ids: bytes | msgspec.UnsetType = msgspec.UNSET
 
 
 class Acknowledge(BaseMessage, frozen=True):

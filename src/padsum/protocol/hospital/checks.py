@@ -1,6 +1,6 @@
 """A hospital's policy checks. They hold against a leader that lies, so they trust no value that it could choose."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.releases import get_min_release_size
 from padsum.protocol.roster import Roster
+from padsum.protocol.signing import compute_digest, encode_canonically
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 
@@ -84,9 +85,15 @@ def check_list(participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan
     scheme.check_participants({sender_id: skips[sender_id] for sender_id in participant_ids}, groups)
 
 
+def compute_list_digest(participant_ids: Sequence[int], upload_ids: Mapping[int, bytes]) -> bytes:
+    """Holders confirm one upload of each listed hospital, even if two runs from a snapshot have sent one each."""
+    listed_ids = [upload_ids.get(key, b"") for key in participant_ids]
+    return compute_digest(encode_canonically((participant_ids, listed_ids) if any(listed_ids) else participant_ids))
+
+
 def verify_confirmations(
     macs: Mapping[int, bytes],
-    participant_ids: Collection[int],
+    participant_ids: Sequence[int],
     list_digest: bytes,
     plan: RoundPlan,
     authenticator: Authenticator,
@@ -98,4 +105,7 @@ def verify_confirmations(
         raise ProtocolError(
             f"confirmation_count={len(macs)} is below confirmation_threshold={plan.confirmation_threshold}"
         )
-    return tuple(key for key, mac in macs.items() if authenticator.is_authentic("list", key, list_digest, mac))
+    # A site that only records a release has no manifests.
+    digests = dict.fromkeys(macs, compute_list_digest(participant_ids, {}))
+    digests |= dict.fromkeys(plan.layout.holder_ids, list_digest)
+    return tuple(key for key, mac in macs.items() if authenticator.is_authentic("list", key, digests[key], mac))

@@ -86,6 +86,10 @@ class DrawPads:
     plan_hash: bytes
     # How long a key server without a reply is awaited at least.
     min_timeout_s: float = 0.0
+    # How many pads, from the first on, decide the values that the others mask.
+    implicit_count: int = 0
+    # How many of the peers the round can do without.
+    spare_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,12 @@
 """One hospital's part in one round, as a contributor, a holder or both. Its pads exist only in this object."""
 
 import math
+import os
 from collections.abc import Callable, Collection, Mapping
 from functools import cached_property
 from typing import Literal, NamedTuple
 
+from padsum.compatibility import SNAPSHOT_CLUSTER_VERSION
 from padsum.events import ListConfirmed, MessageRefused, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
 from padsum.masking.coder import RoundCoder, Segmented
 from padsum.masking.field import compute_magnitude
@@ -14,7 +16,7 @@ from padsum.masking.pad import Pad, check_expiry, consume_pads
 from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.hospital.checks import check_list, verify_confirmations
+from padsum.protocol.hospital.checks import check_list, compute_list_digest, verify_confirmations
 from padsum.protocol.hospital.effects import (
     DrawPads,
     Effect,
@@ -27,7 +29,7 @@ from padsum.protocol.hospital.effects import (
 )
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.macs import Authenticator
-from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
+from padsum.protocol.manifests import UPLOAD_ID_BYTES, authenticate_manifest, read_manifest_parts
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
@@ -78,6 +80,8 @@ class _UploadContent(NamedTuple):
     vector: IntegerVector
     skipped_ids: tuple[int, ...]
     recipient_ids: tuple[int, ...]
+    # It is chosen after the other fields, so two runs from a memory snapshot share it only if they share those.
+    nonce: bytes
 
 
 class HospitalRound:
@@ -105,11 +109,16 @@ class HospitalRound:
         self._pad_format = get_pad_format(self._scheme.segments)
         self._pad_bytes = get_pad_bytes(self._scheme)
         self.max_held_bytes = self._pad_bytes * len(plan.layout.contributor_ids) * self.is_holder
+        self._has_upload_ids = roster.cluster_version >= SNAPSHOT_CLUSTER_VERSION
         self._unmasked: _UploadContent | None = None
+        self._own_upload_id = b""
+        # In a graph, the peers whose edge has no pad.
+        self._withheld_ids: set[int] = set()
         self._drawn_pads: list[Pad] = []
         self._retained: Segmented | None = None
         # By the sender of an authentic manifest.
         self._skips: dict[int, tuple[int, ...]] = {}
+        self._upload_ids: dict[int, bytes] = {}
         self._tags: dict[int, bytes] = {}
         self._unfetched_key_ids: dict[int, bytes] = {}
         # A held pad has been converted to its symbols, and remains for its key ID and its expiry.
@@ -142,7 +151,11 @@ class HospitalRound:
         if vector.shape != (self.plan.task.length,) or compute_magnitude(vector) > self.plan.task.bound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
         plan, peer_ids = self.plan, self.check_skips(skipped_ids)
-        self._unmasked = _UploadContent(vector, skipped_ids, peer_ids)
+        self._unmasked = _UploadContent(vector, skipped_ids, peer_ids, os.urandom(UPLOAD_ID_BYTES))
+        implicit_count, spare_count = 0, len(peer_ids)
+        if plan.layout.scheme == "striped":
+            implicit_count = len(peer_ids) - len(self._scheme.get_upload_rows(self._hospital_id, skipped_ids))
+            spare_count = plan.layout.spare_count
         return DrawPads(
             self.round_id,
             peer_ids,
@@ -151,26 +164,35 @@ class HospitalRound:
             self._clock(),
             plan.plan_hash,
             self._min_key_timeout_s,
+            implicit_count,
+            spare_count,
         )
 
     def mask_update(self, pads: Mapping[int, Pad], model: Model) -> list[Effect]:
         """Consume `pads` and return the upload for the job of `model`. A failure also consumes the update."""
         if self._unmasked is None:
             raise ProtocolError(f"round_id={self.round_id} has no update to mask")
-        (vector, skipped_ids, recipient_ids), self._unmasked = self._unmasked, None
+        (vector, skipped_ids, recipient_ids, nonce), self._unmasked = self._unmasked, None
         if missing_ids := set(recipient_ids) - pads.keys():
             raise ProtocolError(f"the links to peer_ids={sorted(missing_ids)} have no key")
         ordered_pads = [pads[peer_id] for peer_id in recipient_ids]
         key_ids = tuple(pad.key_id for pad in ordered_pads)
         pad_symbols = consume_pads(ordered_pads, self._pad_format, self._clock())
+        withheld_rows = [row for row, pad in enumerate(ordered_pads) if pad.is_withheld]
+        if self.plan.layout.scheme == "graph":
+            self._withheld_ids = {recipient_ids[row] for row in withheld_rows}
         try:
+            if withheld_rows:
+                self._coder.replace_withheld_pads(self._hospital_id, vector, pad_symbols, skipped_ids, withheld_rows)
             tags = self._coder.compute_tags(pad_symbols)
             payload, self._retained = self._coder.mask_update(self._hospital_id, vector, pad_symbols, skipped_ids)
         finally:
             _zero_symbols(pad_symbols)
         self._drawn_pads = ordered_pads
         references = tuple(pad.reference for pad in ordered_pads)
-        manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, references, tags)
+        if self._has_upload_ids:
+            self._own_upload_id = compute_digest(encode_canonically((nonce, references)))[:UPLOAD_ID_BYTES]
+        manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, references, tags, self._own_upload_id)
         upload = Upload(self.round_id, authenticate_manifest(manifest, self._scheme, self._authenticator), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
@@ -190,6 +212,7 @@ class HospitalRound:
         unauthentic_ids -= self._skips.keys()
         key_ids = {sender_id: part.key_id for sender_id, part in parts.items() if part.key_id}
         self._skips |= {sender_id: part.skipped_ids for sender_id, part in parts.items()}
+        self._upload_ids |= {sender_id: part.upload_id for sender_id, part in parts.items()}
         self._tags |= {sender_id: parts[sender_id].tag for sender_id in key_ids}
         self._unfetched_key_ids |= key_ids
         if parts or unauthentic_ids:
@@ -242,7 +265,8 @@ class HospitalRound:
         if self.is_holder or not is_recording:
             self._require_holder()
             check_list(participant_ids, message.groups, self.plan, self._scheme, self._skips)
-        self._participant_ids, self._list_digest = participant_ids, compute_digest(encode_canonically(participant_ids))
+        self._participant_ids = participant_ids
+        self._list_digest = compute_list_digest(participant_ids, self._upload_ids)
         event = ListConfirmed(self.round_id, self.plan.plan_hash, participant_ids, message.groups)
         macs = (self._authenticator.create_mac("list", key, self._list_digest) for key in self.plan.layout.holder_ids)
         # A pad whose tag is still pending is being fetched.
@@ -308,7 +332,11 @@ class HospitalRound:
         participant_ids = self._participant_ids or ()
         if self._hospital_id not in get_responder_ids(self.plan.layout, participant_ids):
             return None
-        if self._hospital_id in participant_ids and self._retained is None:
+        if self._hospital_id in participant_ids and (
+            self._retained is None
+            or self._upload_ids[self._hospital_id] != self._own_upload_id
+            or not self._withheld_ids.isdisjoint(participant_ids)
+        ):
             return None
         skips = {sender_id: self._skips[sender_id] for sender_id in participant_ids}
         sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
