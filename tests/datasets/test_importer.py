@@ -231,3 +231,33 @@ def test_archive_refuses_an_option_that_it_would_ignore(tmp_path):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1])
     with pytest.raises(DataError, match="--patient-pattern applies to a directory"):
         check_source(tmp_path / "data.npz", create_options(patient_pattern=r"\d+"))
+
+
+@pytest.mark.parametrize(
+    ("stored_names", "label_names"),
+    [
+        (["normal", "pneumonia"], ("effusion", "pneumonia")),
+        (["normal"], ("pneumonia",)),
+        (["no_mass"], ("mass",)),
+        (["mass"], ("no_mass",)),
+    ],
+)
+def test_label_option_cannot_rename_a_label_to_its_opposite(tmp_path, stored_names, label_names):
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1], label_names=stored_names)
+    with pytest.raises(DataError, match=f"cannot rename {stored_names[0]!r} to {label_names[0]!r}"):
+        check_source(tmp_path / "data.npz", create_options(label_names=label_names))
+
+
+@pytest.mark.parametrize(("old_name", "name"), [("healthy", "normal"), ("normal", "no_finding"), ("normal", "no_mass")])
+def test_label_option_renames_the_normal_class(tmp_path, old_name, name):
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1], label_names=[old_name, "mass"])
+    report = check_source(tmp_path / "data.npz", create_options(label_names=(name, "mass")))
+    assert report.labels.tolist() == [[1, 0], [0, 1]]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+def test_archive_may_store_texts_as_bytes(tmp_path, encoding):
+    texts = {"label_names": ["Ödem".encode(encoding)], "patient_ids": [item.encode(encoding) for item in "üÜa"]}
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(3, 8), labels=[0, 1, 1], **texts)
+    report = check_source(tmp_path / "data.npz", TRAIN_ONLY)
+    assert (report.label_names, report.patient_indices.tolist()) == (("ödem",), [0, 0, 1])

@@ -5,7 +5,7 @@ import pytest
 
 from padsum import api
 from padsum.datasets.dataset import get_job_fields
-from padsum.datasets.label_alignment import align_counted_labels, align_labels
+from padsum.datasets.label_alignment import align_counted_labels, align_labels, find_further_indices
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.summary import describe_dataset
 from padsum.learning.admission import JobRefusedError
@@ -112,3 +112,25 @@ def test_simulated_hospitals_have_the_labels_of_their_source(tmp_path):
     (part,) = partition_dataset(import_cells(tmp_path, ["mass", "normal", "hernia"])[0], 1)
     assert find_refusal(part, ["mass", "hernia"]) is None
     assert "['effusion']" in find_refusal(part, JOB_LABELS)
+
+
+@pytest.mark.parametrize("align", [align_labels, align_counted_labels])
+@pytest.mark.parametrize("name", ["normal", "No Finding"])
+def test_translation_of_normal_is_negative_for_every_label(tmp_path, align, name):
+    cells, options = ["mass", "ohne Befund", "ohne Befund?", "normal"], {"map_rows": f"ohne Befund,{name}\n"}
+    assert align_cells(tmp_path, cells, ("mass",), align, absent=None, **options) == [[1], [0], [-1], [0]]
+
+
+def test_normal_image_is_positive_for_a_label_that_the_map_names_normal(tmp_path):
+    cells, options = ["mass", "ohne Befund", "normal"], {"map_rows": "ohne Befund,normal\n"}
+    assert align_cells(tmp_path, cells, ("mass", "normal"), **options) == [[1, 0], [0, 1], [0, 1]]
+
+
+def test_translation_of_normal_is_not_reported_as_a_further_finding(tmp_path):
+    dataset, _ = import_cells(tmp_path, ["mass", "ohne Befund", "hernia"], "ohne Befund,normal\n")
+    assert find_further_indices(dataset, ("mass",)) == [dataset.label_names.index("hernia")]
+
+
+@pytest.mark.parametrize("other_cell", ["mass", "normal"])
+def test_uncertain_negation_rules_out_no_finding(tmp_path, other_cell):
+    assert align_cells(tmp_path, ["no mass?", "no mass", other_cell], ("mass",))[:2] == [[-1], [0]]

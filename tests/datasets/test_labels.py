@@ -299,3 +299,34 @@ def test_mapped_column_is_not_dropped_for_its_invalid_cells(parse_labels, write_
     options = {"label_names": label_names, "label_map_path": write_map("tumor,mass\n"), "absent": "negative"}
     with pytest.raises(DataError, match="column 'tumor' has the value 'left'"):
         parse_labels("file,mass,tumor\na,0,left\nb,1,\n", **options)
+
+
+def test_uncertain_negation_is_no_negative(parse_labels):
+    content = "file,finding\na.png,mass\nb.png,no mass\nc.png,no mass?\n"
+    assert parse_labels(content, label_names=("mass",)) == {"mass": [1, 0, -1]}
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "file,label,label_name\na.png,{},covid\nb.png,{},normal\n",
+        "file,target,category\na.png,{},COVID-19\nb.png,{},Normal\n",
+        "file,class,category\na.png,{},covid\nb.png,{},other\n",
+        "path,label\ntrain/covid/a.png,{}\ntest\\no_covid\\b.png,{}\n",
+    ],
+)
+def test_class_indices_must_agree_with_the_names_beside_them(parse_labels, template):
+    assert parse_labels(template.format(1, 0), label_names=("covid",)) == {"covid": [1, 0]}
+    with pytest.raises(DataError, match=r"may number the classes.*--label-map"):
+        parse_labels(template.format(0, 1), label_names=("covid",))
+
+
+def test_text_that_does_not_follow_the_class_index_contradicts_nothing(parse_labels):
+    content = "file,label,indication\na.png,0,covid\nb.png,1,covid\nc.png,1,normal\n"
+    assert parse_labels(content, label_names=("covid",)) == {"covid": [0, 1, 1]}
+
+
+def test_label_map_confirms_a_class_index(parse_labels, tmp_path):
+    (path := tmp_path / "map.txt").write_text("source,label\nlabel,covid\n")
+    content = "path,label\ncovid/a.png,0\nnormal/b.png,1\n"
+    assert parse_labels(content, label_names=("covid",), label_map_path=path) == {"covid": [0, 1]}

@@ -52,8 +52,15 @@ def open_member(path: Path, key: str) -> Iterator[Member]:
 
 
 def read_array(path: Path, key: str) -> NDArray[Any]:
+    """Return bytes as text, from UTF-8 or else Latin-1."""
     with open_member(path, key) as member:
-        return member.read_array(member.shape)
+        array = member.read_array(member.shape)
+    if array.dtype.kind != "S" or not array.size:
+        return array
+    try:
+        return np.char.decode(array, "utf-8")
+    except UnicodeDecodeError:
+        return np.char.decode(array, "latin-1")
 
 
 def read_rows(path: Path, key: str, row_count: int) -> NDArray[Any]:

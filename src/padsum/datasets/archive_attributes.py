@@ -97,4 +97,4 @@ def _read_texts(path: Path, key: str, row_count: int) -> list[str]:
         raise DataError(f"{key} in {path} has shape {array.shape}; expected ({row_count},)")
     if array.dtype.kind == "m":
         array = array.astype(str)  # This keeps the unit of a timedelta64.
-    return [item.decode("latin-1") if isinstance(item, bytes) else str(item) for item in array[:, 0].tolist()]
+    return list(map(str, array[:, 0].tolist()))

@@ -13,7 +13,7 @@ from padsum.datasets.archive_arrays import open_member, read_array, read_rows
 from padsum.datasets.archive_attributes import filter_views, read_attribute_arrays
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_cells import UNASSESSED_PATTERN
-from padsum.datasets.label_layouts import NO_FINDING_NAMES, OTHER_FINDINGS_ADVICE
+from padsum.datasets.label_layouts import NO_FINDING_NAMES, OTHER_FINDINGS_ADVICE, is_opposite
 from padsum.datasets.names import find_related_names, is_negation, normalize_name
 from padsum.datasets.pixels import MAX_PIXEL_COUNT
 from padsum.datasets.policy import UnlistedSources
@@ -196,6 +196,12 @@ def _select_labels(
         if any(index not in (None, position) for position, index in enumerate(indices)):
             unknown_name = names[indices.index(None)]
             raise DataError(f"{path} has no label {unknown_name!r}; its labels are {', '.join(known_names)}")
+        for old_name, name in zip(known_names, names, strict=True) if len(names) == label_count else ():
+            if is_opposite(old_name, name):
+                raise DataError(
+                    f"--label cannot rename {old_name!r} to {name!r}, which would invert it; select among the labels "
+                    f"of {path}, {', '.join(known_names)}, or store other label_names"
+                )
     if not len(set(names)) == len(names) == label_count:
         raise DataError(f"{path} has {label_count} labels, which does not match the label names {list(names)}")
     return names, labels

@@ -23,15 +23,13 @@ def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """
     if not has_labels_from_records(dataset.selection) or tuple(label_names) == dataset.label_names:
         return dataset
-    indices = find_label_indices(dataset, label_names)
-    further_indices = [index for index in range(len(dataset.label_names)) if index not in indices]
-    return _select_labels(dataset, label_names, further_indices, label_names)
+    return _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
 
 
 def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """Return `dataset` with `label_names`. An image with a finding is a negative only for a declared label."""
     undeclared_names = list_undeclared_labels(dataset.selection, label_names)
-    return _select_labels(dataset, label_names, range(len(dataset.label_names)), undeclared_names)
+    return _select_labels(dataset, label_names, find_further_indices(dataset, ()), undeclared_names)
 
 
 def declare_own_labels(dataset: Dataset) -> Dataset:
@@ -72,6 +70,12 @@ def find_label_indices(dataset: Dataset, label_names: Sequence[str]) -> list[int
         names.index(name) if name in names else keys.index(key) if (key := get_name_key(name)) in keys else -1
         for name in label_names
     ]
+
+
+def find_further_indices(dataset: Dataset, label_names: Sequence[str]) -> list[int]:
+    """Return the columns of the findings outside `label_names`. A map can add the label "normal", which is none."""
+    indices, names = find_label_indices(dataset, label_names), dataset.label_names
+    return [index for index, name in enumerate(names) if index not in indices and name not in NO_FINDING_NAMES]
 
 
 def describe_dropped_label(dataset: Dataset, label_names: Sequence[str]) -> str | None:

@@ -79,6 +79,16 @@ def is_nih_layout(table: LabelTable) -> bool:
     return {"image_index", "finding_labels"} <= set(table.columns)
 
 
+def is_opposite(name: str, label: str) -> bool:
+    """Return whether one negates the other, or `name` means "normal" and the normalized `label` may be a finding."""
+    is_normal = normalize_name(name) in NO_FINDING_NAMES and not _is_denial(label)
+    return is_normal or is_negation(name, label) or is_negation(label, name)
+
+
+def _is_denial(name: str) -> bool:
+    return name in NO_FINDING_NAMES or name.startswith(("no_", "not_"))
+
+
 def _has_public_findings(table: LabelTable) -> bool:
     """In NIH's, PadChest's and VinDr's layout, a reading is complete, so it is negative for all that it omits."""
     keys = set(map(get_name_key, table.columns))
@@ -175,7 +185,8 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
         for name in filter(UNASSESSED_PATTERN.fullmatch, findings)
         if not (label_map.find_source(name) and label_map.get_labels(name))
     }
-    findings -= {name for name in NO_FINDING_NAMES | unassessed if not label_map.find_source(name)} - {*selected_names}
+    kept_names = {*selected_names, *(NO_FINDING_NAMES & label_map.list_labels())}
+    findings -= {name for name in NO_FINDING_NAMES | unassessed if not label_map.find_source(name)} - kept_names
     notes: list[str] = []
     sources_by_name = _select_sources(table, selected_names, sorted(findings), findings, label_map, options, notes)
 
@@ -188,7 +199,9 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     other_findings = {name for name in other_findings if not label_map.find_source(name)}
     cell_values = np.empty((len(parsed_cells), len(sources_by_name)), np.int8)
     absent_codes = [
-        UNKNOWN if any(name in unassessed or label_map.means_unread(name) for name in codes) else unlisted_code
+        UNKNOWN
+        if any(name in unassessed or _is_inconclusive(name, code, label_map) for name, code in codes.items())
+        else unlisted_code
         for codes, unlisted_code in parsed_cells
     ]
     for row, (codes, _), absent_code in zip(cell_values, parsed_cells, absent_codes, strict=True):
@@ -218,6 +231,12 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
     return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal, absent_labels)
+
+
+def _is_inconclusive(name: str, code: int, label_map: LabelMap) -> bool:
+    """Return whether a cell with this name rules out no finding, as with "normal?" or "no mass?"."""
+    is_doubtful = code == UNCERTAIN and any(map(_is_denial, (name, *label_map.get_labels(name))))
+    return is_doubtful or label_map.means_unread(name)
 
 
 def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:

@@ -1,8 +1,10 @@
 """The choice of the columns that hold a table's labels. See journal/decisions/label-tables.md."""
 
 import re
+from collections import defaultdict
 from dataclasses import replace
 from functools import lru_cache
+from pathlib import PureWindowsPath
 from typing import Final
 
 from msgspec import structs
@@ -23,6 +25,7 @@ from padsum.datasets.label_layouts import (
     Labels,
     group_sources,
     is_nih_layout,
+    is_opposite,
     read_finding_lists,
     read_label_columns,
 )
@@ -119,6 +122,7 @@ def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions)
         _check_status_columns(table, [name for name in other_columns if _is_value_column(name)], labels)
         return labels
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
+        _check_class_names(table, binary_columns[0], text_columns, names[0])
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
         return read_label_columns(table, [names[0]], label_map, options)
     columns = binary_columns + empty_columns if binary_columns or names else []
@@ -132,6 +136,32 @@ def _read_layout(table: LabelTable, label_map: LabelMap, options: SourceOptions)
     if text_columns:
         labels.notes.append(f"These columns hold no 0 or 1 and are not labels: {', '.join(text_columns)}.")
     return labels
+
+
+def _check_class_names(table: LabelTable, column: str, text_columns: list[str], label: str) -> None:
+    """Many tools number classes alphabetically, so 0 may be "covid". A text column or the directories may show that."""
+    code_index, indices = table.columns.index(column), [table.key_index, *map(table.columns.index, text_columns)]
+    names_by_key = defaultdict[tuple[int, int | None], set[str]](set)
+    for _, cells in table.iterate_rows():
+        cells[table.key_index] = PureWindowsPath(cells[table.key_index]).parent.name
+        for index in indices:
+            names_by_key[index, parse_code(cells[code_index])].add(cells[index])
+
+    def is_label(name: str) -> bool:
+        return contains_name(name, label) and not is_opposite(name, label)
+
+    for index in indices:
+        negative_names, positive_names = (names_by_key[index, code] for code in (NEGATIVE, POSITIVE))
+        if not (negative_names and positive_names) or any(map(is_label, positive_names)):
+            continue
+        if negative_names.isdisjoint(positive_names) and (
+            all(map(is_label, negative_names)) or all(is_opposite(name, label) for name in positive_names)
+        ):
+            raise DataError(
+                f"{table.path}: column {column!r} may number the classes, since column {table.columns[index]!r} has "
+                f"{min(negative_names)!r} for 0 and {min(positive_names)!r} for 1. Give {label!r} a column with 1 for "
+                f"its cases. If 1 does mean that, write `{column},{label}` in --label-map"
+            )
 
 
 def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
