@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -130,13 +130,14 @@ async def _send_job(
 ) -> Submission:
     signer = client.config.load_signer()
     roster = await client.get_roster()
+    weights, source = await asyncio.to_thread(_load_initial_model, initial_model)
+    job = _remove_outgrown_partition_count(job, weights, job.hospital_ids or roster.hospital_ids)
     job = set_partition_count(set_default_label_policy(job), roster.next_hospital_id)
     check_measurable(job, len(job.hospital_ids or roster.hospitals))
     if warning := describe_unused_settings(job):
         report_warning(warning)
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
-    weights, source = await asyncio.to_thread(_load_initial_model, initial_model)
     job = _record_initial_privacy(job, weights, source, roster.cluster_version, report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, initial_model)
     schedule = JobSchedule(**get_schedule_keys(job))
@@ -153,6 +154,16 @@ async def _send_job(
         report_warning(warning)
     model = await asyncio.to_thread(load_model, started.model) if started.model else model
     return Submission(model, number, started.status == "queued", started.notes)
+
+
+def _remove_outgrown_partition_count(job: JobSpec, weights: Weights | None, cohort_ids: Collection[int]) -> JobSpec:
+    """A Flower model's num-partitions is from the roster that has trained it, and may lack this cohort's IDs."""
+    options = dict(job.trainer_options)
+    count = options.pop("num-partitions", None)
+    is_inherited = job.has_flower_client and weights and weights.job.trainer_options.get("num-partitions") == count
+    if is_inherited and isinstance(count, int) and any(key >= count for key in cohort_ids):
+        return replace(job, trainer_options=options)
+    return job
 
 
 def _prepare_private_plugin(job: JobSpec, status: FederationStatus, report_warning: WarningCallback) -> JobSpec:

@@ -17,7 +17,7 @@ from padsum.learning.privacy.accounting import calibrate_budget, compute_epsilon
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations.client import OperatorClient
-from padsum.operations.job_list import DEFAULT_COMPARED_COUNT, fetch_remaining_progress
+from padsum.operations.job_list import fetch_remaining_progress
 
 # These decide a model's scores.
 _MODEL_KEYS: Final = (
@@ -64,7 +64,7 @@ def build_count_job(example_job: JobSpec, settings: Table) -> JobSpec:
 
 async def fetch_example_job(client: OperatorClient) -> JobSpec:
     """Return the latest job that has labels and a model left, or else the default job."""
-    for job in reversed((await client.list_jobs())[-DEFAULT_COMPARED_COUNT:]):
+    for job in reversed(await client.list_jobs()):
         progress = await fetch_remaining_progress(client, job)
         if progress is not None and progress.job.has_data and progress.job.kind != "count":
             return progress.job
