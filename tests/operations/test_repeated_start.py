@@ -4,6 +4,7 @@ import asyncio
 import errno
 import threading
 from functools import partial
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,12 +15,16 @@ from padsum.cli.job import _submit_job
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator import requests
+from padsum.errors import PadsumError
 from padsum.learning.job import create_vector_job
-from padsum.operations.client import OperatorClient
+from padsum.learning.model import create_model
+from padsum.learning.weights import get_weights
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.jobs import start_job
 from padsum.operations.provision import provision_federation
 from padsum.operations.submissions import SUBMISSIONS_DIRECTORY_NAME
 from tests.operations.test_succession import fresh_sessions
+from tests.support.learning import build_job
 from tests.support.terms import MemoryLog, run_term
 
 __all__ = ["fresh_sessions"]
@@ -194,3 +199,30 @@ async def test_interrupt_in_a_notebook_cancels_the_call(config, monkeypatch):
         patch.setattr("concurrent.futures.Future.result", raise_interrupt)
         call_coordinators(config.bundle_directory, wait_for_reply)
     assert is_cancelled.is_set()
+
+
+@pytest.mark.parametrize(
+    ("error", "job_count"),
+    [(InterruptedError, 1), (TimeoutError, 1), (CoordinatorsUnavailableError, 1), (PadsumError, 2)],
+)
+@pytest.mark.parametrize("is_count", [False, True])
+async def test_repeated_study_awaits_the_job_of_an_interrupted_wait(config, monkeypatch, is_count, error, job_count):
+    """Another PadsumError is the job's result, as for a failed plug-in, so a repetition must start a new job."""
+
+    def call_coordinators(_, call):
+        return asyncio.run_coroutine_threadsafe(call(client), loop).result()
+
+    monkeypatch.setattr("padsum.api.federation.call_coordinators", call_coordinators)
+    monkeypatch.setattr("padsum.api.study.choose_example_job", lambda *_: build_job())
+    outcomes = [error("no result"), mock.Mock(), mock.Mock()]
+    monkeypatch.setattr("padsum.api.study.wait_for_report", mock.Mock(side_effect=outcomes))
+    study = api.count_cases if is_count else partial(api.evaluate_model, model=get_weights(create_model(build_job())))
+    call_api = partial(asyncio.to_thread, study, config.bundle_directory, report_warning=print)
+    async with run_term(MemoryLog()) as control:
+        client, loop = LocalClient(config, control), asyncio.get_running_loop()
+        with pytest.raises(error):
+            await call_api()
+        await call_api()
+        assert len(client.jobs) == job_count
+        await call_api()
+        assert len(client.jobs) == job_count + 1

@@ -58,9 +58,16 @@ def start_job(
     except BaseException:
         # The caller does not learn of a job that has started, so a repetition must find it.
         for submission in submissions:
-            loaded = load_weights(weights) if isinstance(weights, Path) else weights
-            restore_job_id(load_operator_config(Path(directory)), job, loaded, submission.model.job_id)
+            record_interruption(directory, job, initial_model, submission.model.job_id)
         raise
+
+
+def record_interruption(
+    directory: PathLike, job: JobSpec, initial_model: PathLike | Weights | None, job_id: str
+) -> None:
+    """Make the next `start_job` with these arguments return `job_id`, unless that is stopped."""
+    weights = initial_model if isinstance(initial_model, Weights | None) else load_weights(Path(initial_model))
+    restore_job_id(load_operator_config(Path(directory)), job, weights, job_id)
 
 
 def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:

@@ -7,11 +7,11 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Final, cast
 
 from padsum.api.calls import PathLike, call_coordinators
-from padsum.api.federation import build_job, start_job, stop_job, wait_for_job
+from padsum.api.federation import build_job, record_interruption, start_job, stop_job, wait_for_job
 from padsum.api.models import load_model
 from padsum.api.reports import build_report
 from padsum.config.toml import build_table
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
 from padsum.learning.job import JobSpec
 from padsum.learning.weights import Weights
@@ -46,7 +46,7 @@ def evaluate_model(
     """Measure `model` as it is, and return the result. `settings` are job keys; a plug-in's model needs `trainer`."""
     job = build_evaluation_job(model, **settings)
     prevalences = resolve_prevalences(prevalence, job.labels)
-    return wait_for_report(directory, start_job(directory, job, model, report_warning).job_id, timeout_s, prevalences)
+    return _run_study(directory, job, model, report_warning, timeout_s, prevalences)
 
 
 def build_count_job(directory: PathLike, data: PathLike | None = None, **settings: Any) -> JobSpec:
@@ -71,8 +71,26 @@ def count_cases(
 
     The labels are `labels`, or else those of the imported data set `data`, or else those of the latest job.
     """
-    job_id = start_job(directory, build_count_job(directory, data, **settings), None, report_warning).job_id
-    return cast("Counts", wait_for_report(directory, job_id, timeout_s).counts)
+    job = build_count_job(directory, data, **settings)
+    return cast("Counts", _run_study(directory, job, None, report_warning, timeout_s).counts)
+
+
+def _run_study(
+    directory: PathLike,
+    job: JobSpec,
+    model: Weights | PathLike | None,
+    report_warning: WarningCallback,
+    timeout_s: float,
+    prevalence: Prevalence = None,
+) -> "Report":
+    """The caller never gets the job's ID, so a repetition of a call without a result must await the same job."""
+    job_id = start_job(directory, job, model, report_warning).job_id
+    try:
+        return wait_for_report(directory, job_id, timeout_s, prevalence)
+    except BaseException as error:
+        if isinstance(error, CoordinatorsUnavailableError) or not isinstance(error, PadsumError):
+            record_interruption(directory, job, model, job_id)
+        raise
 
 
 def wait_for_report(directory: PathLike, job_id: str, timeout_s: float, prevalence: Prevalence = None) -> "Report":
