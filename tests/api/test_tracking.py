@@ -154,3 +154,10 @@ def test_auc_that_the_history_shows_as_unavailable_is_absent():
     history = replace(create_history(), evaluations=(Evaluation(10, 10, 12, None, results),))
     names = {item.name for item in build_run(history).scalars if "/auc/" in item.name}
     assert len(names) == 4 and not any("hernia" in name for name in names)
+
+
+def test_long_name_outside_ascii_has_a_run_per_revision(tracker):
+    history = create_history(0.75)
+    for revision in (0, 1):
+        tracker.write_history(replace(history, job=replace(history.job, name="肺" * 100), revision=revision))
+    assert len(tracker.read_runs()) == 2

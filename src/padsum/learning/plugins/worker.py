@@ -92,10 +92,14 @@ class RequestHandler:
         adapter.is_forked = adapter.needs_process_per_call and is_fork_safe()
         if adapter.is_forked:
             try:
-                result = run_forked(lambda: msgspec.msgpack.encode((self._compute_reply(request), adapter.state)))
+                result = run_forked(
+                    lambda: msgspec.msgpack.encode((self._compute_reply(request), adapter.state, pinned_sources))
+                )
             except TrainerError as error:
                 return Failure(str(error))
-            reply, adapter.state = msgspec.msgpack.decode(result, type=tuple[Reply, bytes])
+            reply, adapter.state, sources = msgspec.msgpack.decode(result, type=tuple[Reply, bytes, dict[bytes, bytes]])
+            if not isinstance(reply, Failure):
+                pinned_sources.update(sources)
         else:
             reply = self._compute_reply(request)
         self._send_notice(PluginState(adapter.state, adapter.needs_process_per_call and not adapter.is_forked))

@@ -12,6 +12,7 @@ from padsum.learning.progress import JobProgress
 from padsum.learning.report.page import compute_test_metrics
 
 _MAX_NAME_LENGTH: Final = 100
+_MAX_RUN_NAME_BYTES: Final = 220  # With its suffixes, it must fit a file name's 255.
 _MAX_SETTING_LENGTH: Final = 6000  # MLflow's limit.
 _OMITTED_KEYS: Final = ("tensors", "label_map", "calibration")
 
@@ -43,7 +44,8 @@ def build_run(progress: JobProgress) -> TrackedRun:
     }
     scalars = [Scalar(name, step, float(value)) for name, step, value in _iterate_values(progress) if value is not None]
     suffix = f"-revision-{progress.revision}" if progress.revision else ""
-    return TrackedRun(progress.job_id + suffix, _create_names([job.name])[0] + suffix, settings, scalars)
+    run_name = _create_names([job.name])[0].encode()[:_MAX_RUN_NAME_BYTES].decode(errors="ignore")
+    return TrackedRun(progress.job_id + suffix, run_name + suffix, settings, scalars)
 
 
 def _iterate_values(progress: JobProgress) -> Iterator[tuple[str, int, float | None]]:

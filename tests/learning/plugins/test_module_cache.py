@@ -1,0 +1,45 @@
+"""An edit of a plug-in's source does not reach a job that has imported it."""
+
+from contextlib import closing
+
+import pytest
+
+from padsum.learning.job import JobSpec
+from padsum.learning.plugins.hosting import PluginHost
+from padsum.learning.progress import JobProgress
+from padsum.learning.settings import LearningSettings
+from padsum.learning.trainer import TrainerError
+from tests.learning.plugins.test_forking import train_round
+from tests.support.learning import NO_PRIVACY
+
+CLIENT_SOURCE = """
+import numpy as np
+from flwr.client import NumPyClient
+
+class Client(NumPyClient):
+    def __init__(self, context):
+        pass
+
+    def get_parameters(self, config):
+        return [np.zeros(4)]
+
+    def fit(self, arrays, config):
+        import task
+        return [np.full(4, 1 / task.DIVISOR)], 1, {}
+"""
+
+
+def test_module_that_a_forked_call_imports_is_pinned_by_its_first_success(tmp_path):
+    (path := tmp_path / "client.py").write_text(CLIENT_SOURCE)
+    job = JobSpec(backbone="none", trainer=f"flower:{path}:Client", privacy=NO_PRIVACY, parameter_count=4)
+
+    def train_with_divisor(divisor):
+        (tmp_path / "task.py").write_text(f"DIVISOR = {divisor}")
+        return train_round(host.open_plugin(JobProgress(job, "ab", 0)), 1)[0]
+
+    with closing(PluginHost(LearningSettings(), 0)) as host:
+        with pytest.raises(TrainerError, match="ZeroDivisionError"):
+            train_with_divisor(0)
+        assert train_with_divisor(2) == train_with_divisor(4) == 0.5
+        host.restart_plugin("ab")
+        assert train_with_divisor(8) == 0.5
