@@ -13,11 +13,23 @@ The first buffers expired before the last were full. The first guess was that th
 |---|---|---|
 | 250,000 | No round in two of three runs | Rounds |
 | 285,000 and 305,000 | Not run | Rounds |
-| 330,000 | Accepted, no round | Still open |
+| 330,000 | Accepted, no round | See below |
 
-**Still open.** A job whose smallest round takes over 90% needs stock in the trunk. The first version of the fix refused such jobs, but one of 320,000 parameters
-had run after an idle time, so that was undone. Buffers without a margin on a scarce trunk might fix it; that was not tried. `tests/coordinator/test_accepted_jobs.py` has the expected failure.
+**Above 90%.** Such a round needs stock in the trunk, and the buffers' draws kept any from accumulating. The first version of the fix refused these jobs, but one of 320,000 parameters
+had run after an idle time, so that was undone. Now the leader withdraws the demand of a round above 75% for half a lifetime, after each 1.5 lifetimes of waiting. That needs no new message, and changes nothing for a round that opens in time.
+
+Buffers without a margin were rejected on paper: they also replace their key 6 s early, and without that, some link is always refilling.
+The first attempts to repeat the bug failed, since with 16 hubs the planner skipped enough of the trunk's links. With two hubs behind the trunk, every pad crosses it:
+
+| Parameters | Part of the trunk's key | Rounds in 240 s, before | After |
+|---|---|---|---|
+| 112,000 | 95% | 0 | 4, the first after about 125 s |
+| 117,000 | 99% | 0 | 3 |
+
+These are single runs. Other jobs on the same trunk may take the stock, and a store that holds only seconds of key gains little; neither was tried.
 
 **Cost.** Rounds between 75 and 90% have fewer spares. The graph scheme has no such margin, and was not tried.
 
 **Test.** `test_devices_buffer_no_more_for_a_round_than_a_trunk_generates_before_expiry` in `tests/scheduling/test_group_starvation.py` now counts the buffers' margin.
+`test_devices_fill_their_buffers_for_a_round_near_the_limit_of_a_trunk` runs real processes: it failed twice without the pause, and passed three times with it.
+It replaces an expected failure that compared only two byte counts.

@@ -10,14 +10,10 @@ from msgspec.structs import replace
 from padsum.coordinator import admission, requests
 from padsum.coordinator.key_fit import KeyCapacity
 from padsum.errors import ConfigError
-from padsum.keys.device_peer import PAD_MARGIN_FACTOR
-from padsum.keys.job_sizes import compute_usable_lifetime
 from padsum.learning.encoding import STATISTIC_LENGTH
 from padsum.learning.job import create_vector_job
 from padsum.learning.model import create_model
-from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_job
 from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term
 
@@ -90,20 +86,3 @@ def test_job_that_dead_links_leave_no_round_is_not_said_to_fit(dead_count, has_w
     capacity = create_capacity(HOSPITAL_COUNT, scheme="graph", is_dead=is_dead)
     warning = capacity.check_fit(create_cohort_job(1000, range(POLICY.min_participants + 1)), 60, [])[1]
     assert f"{dead_count} generate no key" in warning if has_warning else warning is None
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a buffer takes its margin also from a scarce trunk")
-def test_trunk_without_stock_can_fill_the_buffers_of_an_accepted_round():
-    """A refusal fails this test, because the job does run if the trunk has stock."""
-    ids, trunk = list(range(16)), Trunk(tuple(range(8)), tuple(range(8, 16)), 40_000)
-    groups, settings = tuple(SharedCapacity(trunks=(trunk,)).list_groups(ids)), RoundSettings(timeout_s=8)
-    capacity = KeyCapacity(POLICY, settings, ids, np.full((16, 16), 4e4), groups, 60.0, np.ones((16, 16), bool))
-    job = create_cohort_job(340_000, range(14))
-    assert capacity.check_job(job, 0)
-    demand = capacity._estimate_training(job, 0, is_first_round=True).key_demand
-    higher_ids, lower_ids, pad_counts = demand.links
-    trunk_bytes = pad_counts[(lower_ids < 8) & (higher_ids >= 8)].sum() * demand.pad_bytes
-    max_bytes = trunk.bytes_per_s * compute_usable_lifetime(job, POLICY, settings, capacity.lifetime_s)
-    assert trunk_bytes <= max_bytes
-    with mark_known_issue():
-        assert PAD_MARGIN_FACTOR * trunk_bytes <= max_bytes

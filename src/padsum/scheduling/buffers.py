@@ -1,15 +1,44 @@
 """What the leader knows about the key that hospitals with key devices draw ahead of the rounds."""
 
+import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 import numpy as np
 
-from padsum.scheduling.network import Floats, Indexes
+from padsum.scheduling.network import Floats, Indexes, Network
 
 # A smaller pad takes this much buffered key nevertheless, because the health tests need it.
 MIN_BUFFERED_PAD_BYTES = 568
+# The part of a group's key per lifetime that a round may take through buffers, the preferred one first. A buffer
+# takes PAD_MARGIN_FACTOR times its pad, and replaces its key early, so the last one needs stock in the group.
+BUFFERED_GROUP_FRACTIONS = (0.75, 0.9, 1.0)
+# In lifetimes of key: how long hospitals draw for a round above the preferred part, and how long they then pause.
+DRAW_DURATION, PAUSE_DURATION = 1.5, 0.5
+
+
+def compute_buffered_group_bytes(network: Network) -> Floats | None:
+    """Return each group's key of one lifetime, which is infinite without buffered links. None: no group has a limit."""
+    if not (len(network.group_rates) and np.any(network.is_split) and math.isfinite(network.group_lifetime_s)):
+        return None
+    is_buffered = network.group_index.sum_by_group(np.asarray(network.is_split, np.float64)) > 0
+    return np.where(is_buffered, network.group_rates * network.group_lifetime_s, np.inf)
+
+
+def is_draw_paused(network: Network, group_bytes: Mapping[str, float], waited_s: float) -> bool:
+    """Return whether hospitals should draw nothing now for a round that has awaited its key for `waited_s`.
+
+    Near a group's limit, the first buffers expire before the last are full. The group's stock then fills them in time.
+    """
+    if (
+        min(waited_s, network.group_lifetime_s) <= 0
+        or (lifetime_bytes := compute_buffered_group_bytes(network)) is None
+    ):
+        return False
+    is_near_limit = network.group_index.list_values(group_bytes) > BUFFERED_GROUP_FRACTIONS[0] * lifetime_bytes
+    phase = waited_s / network.group_lifetime_s % (DRAW_DURATION + PAUSE_DURATION)
+    return bool(is_near_limit.any()) and phase >= DRAW_DURATION
 
 
 class DrawSummary(msgspec.Struct, frozen=True, array_like=True):
