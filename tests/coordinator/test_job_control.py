@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from padsum.coordinator import model_loading, requests
 from padsum.coordinator.model_loading import list_missing_models
 from padsum.coordinator.models import summarize_job
+from padsum.coordinator.monitoring.jobs import build_report
 from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model, load_model, sign_update
@@ -17,6 +18,7 @@ from padsum.protocol.messages import BudgetReport
 from padsum.replication.errors import BlobUnavailableError
 from tests.protocol.test_log import close_round
 from tests.support.learning import advance_to, build_job
+from tests.support.statuses import create_status
 from tests.support.terms import HOSPITAL_COUNT, MemoryLog, create_job, run_term, start_job
 from tests.support.waiting import wait_until_async
 
@@ -194,6 +196,17 @@ async def test_new_leader_serves_other_jobs_beside_a_slow_and_a_lost_model():
         assert not memory_log.state.closed_entries and not memory_log.state.privacy_costs.is_open(lost.job_id)
         memory_log.gates[slow.digest].set()
         assert (await control.term.wait_for_model(slow.job_id)).digest == slow.digest
+
+
+@pytest.mark.parametrize(("interval_s", "age_s", "is_late"), [(10, 15, False), (10, 25, True), (0, 25, False)])
+async def test_job_with_a_lost_model_is_late_once_it_has_missed_an_interval(interval_s, age_s, is_late):
+    async with run_term(memory_log := MemoryLog()) as control:
+        lost = await start_job(control)
+    del memory_log.blobs[lost.digest]
+    async with run_term(memory_log) as control:
+        await wait_until_async(lambda: control.term.load_errors)
+        status = create_status(job_id=lost.job_id, round_interval_s=interval_s, version_age_s=age_s)
+        assert build_report(status, memory_log.state, control.term.leader, 0.0).is_late == is_late
 
 
 async def test_lost_model_blocks_the_replica_only_until_it_is_stopped_or_another_job_runs(monkeypatch):

@@ -95,6 +95,9 @@ def build_report(status: FederationStatus, state: LogState, leader: Leader | Non
             report = replace(report, validation=validation)
     if leader is None or not job.is_running:
         return report
+    if status.job_id not in leader.jobs:
+        # No intervals are counted without the job's model, but any span of two contains a whole one.
+        return replace(report, is_late=0 < 2 * status.round_interval_s < (status.version_age_s or 0))
     standing = leader.get_standing(status.job_id, now)
     return replace(
         report,
