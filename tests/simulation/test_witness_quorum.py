@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from padsum.coordinator.maintenance_requests import AcceptLog, PruneAggregates
 from padsum.coordinator.requests import ChangeRoster, SetJobStatus
+from padsum.hospital.state import read_state
 from padsum.masking.policy import Policy
 from padsum.protocol.roster import Member, sign_roster
 from padsum.protocol.signing import Signer
+from tests.simulation.disk import DiskPath
 from tests.simulation.federation import Simulation
 from tests.simulation.learning import TinyModel
 from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
@@ -271,3 +273,29 @@ def test_replacement_of_absent_hospitals_needs_no_operator():
 
     with pytest.raises(ScenarioEndedError):
         create_disks(12).run(run_faults)
+
+
+@pytest.mark.parametrize("disk_latency_s", [0.001, 0.2])
+def test_holder_stores_the_closed_round_before_it_responds(disk_latency_s, monkeypatch):
+    """After a crash before `Publish`, nothing else shows that a snapshot may lack a saved round."""
+    simulation = Simulation(0, hospital_count=12, aggregator_node_count=0)
+    observe_message, close_indexes, index_pairs = simulation.checker.observe_message, {}, []
+
+    def record_indexes(sender, recipient, message):
+        observe_message(sender, recipient, message)
+        if message["type"] == "Close":
+            close_indexes[message["round_id"]] = message["entry"]["index"]
+        elif message["type"] == "Response":
+            witness = read_state(DiskPath(sender, "data")).witness
+            index_pairs.append((witness.index, close_indexes[message["round_id"]]))
+
+    def run_faults(simulation):
+        for machine in simulation.hospitals:
+            machine.disk.latency_s = disk_latency_s
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= 5, 120)
+
+    monkeypatch.setattr(simulation.checker, "observe_message", record_indexes)
+    simulation.run(run_faults)
+
+    assert index_pairs
+    assert all(stored_index >= close_index for stored_index, close_index in index_pairs)

@@ -24,6 +24,9 @@ class DiskWriter:
         append_file: FileAppender,
         execute_effects: Callable[[Iterable[Effect]], None],
     ) -> None:
+        # Set once the write of the latest state has ended. A disk on which it has failed counts as an old one.
+        self.write_ended = asyncio.Event()
+        self.write_ended.set()
         self._data_directory = data_directory
         self._write_file = write_file
         self._state_writer = StateWriter(data_directory, write_file, append_file)
@@ -34,6 +37,8 @@ class DiskWriter:
         self._has_work = asyncio.Event()
 
     def persist_state(self, effect: Persist) -> None:
+        if self._state is None:
+            self.write_ended = asyncio.Event()
         self._state = effect.state
         self._dependents += effect.dependents
         self._has_work.set()
@@ -48,6 +53,7 @@ class DiskWriter:
             self._has_work.clear()
             signed_roster, state, dependents = self._signed_roster, self._state, self._dependents
             self._signed_roster, self._state, self._dependents = None, None, []
+            write_ended = self.write_ended
             if signed_roster is not None:
                 try:
                     await asyncio.to_thread(write_roster, self._data_directory, signed_roster, self._write_file)
@@ -60,3 +66,4 @@ class DiskWriter:
                     logger.error("cannot write to the data directory, so nothing is confirmed or shown: %s", error)
                 else:
                     self._execute_effects(dependents)
+                write_ended.set()

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import cast
 
 from padsum.clock import get_monotonic_time
+from padsum.hospital.disk_writer import DiskWriter
 from padsum.hospital.site import Item, Site
 from padsum.hospital.uplink import Uplink
 from padsum.learning.model import GlobalModel
@@ -20,12 +21,21 @@ def _record_frame(site: Site, send: Send, frame: bytes) -> bool:
 
 
 class MaskedSender:
-    """Consent and expiry are checked before the record, after its fsync, and before each write to the socket."""
+    """Consent and expiry are checked before the record, after its fsync, and before each write to the socket.
+
+    A response also awaits the write of its round's log entry, which must veto an old log after a crash.
+    """
 
     def __init__(
-        self, site: Site | None, uplink: Uplink, send_decline: Callable[[Decline], None], tasks: asyncio.TaskGroup
+        self,
+        site: Site | None,
+        writer: DiskWriter,
+        uplink: Uplink,
+        send_decline: Callable[[Decline], None],
+        tasks: asyncio.TaskGroup,
     ) -> None:
         self._site = site
+        self._writer = writer
         self._uplink = uplink
         self._send_decline = send_decline
         self._tasks = tasks
@@ -33,17 +43,22 @@ class MaskedSender:
     def send_message(self, send: Send) -> None:
         """`send` holds an Upload or a Response, and has its `coordinator_id`."""
         frame = self._uplink.encode_message(send.message)
-        if self._site is None:
+        is_pending = isinstance(send.message, Response) and not self._writer.write_ended.is_set()
+        if self._site is None and not is_pending:
             self._send_frame(send, frame)
         elif reason := self._find_refusal(send):
             self._decline_round(send, reason)
-        elif _record_frame(self._site, send, frame):
-            self._tasks.create_task(self._send_after_sync(self._site, send, frame))
+        elif self._site is None or _record_frame(self._site, send, frame):
+            self._tasks.create_task(
+                self._send_after_sync(send, frame, self._writer.write_ended if is_pending else None)
+            )
         else:
             self._decline_round(send, UNRECORDED_REASON)
 
-    async def _send_after_sync(self, site: Site, send: Send, frame: bytes) -> None:
-        if await site.sent.sync_record():
+    async def _send_after_sync(self, send: Send, frame: bytes, write_ended: asyncio.Event | None) -> None:
+        if self._site is None or await self._site.sent.sync_record():
+            if write_ended is not None:
+                await write_ended.wait()
             self._send_frame(send, frame)
         else:
             self._decline_round(send, UNRECORDED_REASON)

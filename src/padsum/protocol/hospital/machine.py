@@ -649,7 +649,7 @@ class Hospital:
                 self._add_round_effects(round_, round_.content.handle_manifests(message))
             case Close():
                 self._add_round_effects(round_, round_.content.confirm_list(message))
-                self._durable.note_witness(message.entry)
+                self._effects.append(self._durable.persist_witness(message.entry))
                 self._stock.record_draws([message.round_id])
                 round_.sent_messages.clear()
             case Unmask():

@@ -39,8 +39,8 @@ class DurableRecord:
         if round_id <= (known_id := self.get_version(job_id).round_id):
             raise ProtocolError(f"round_id={round_id} does not exceed this hospital's version round_id={known_id}")
 
-    def note_witness(self, entry: Entry | None) -> None:
-        """Let `entry` veto a log that lacks it. No promise rests on that, so it is stored only with the next write."""
+    def _note_witness(self, entry: Entry | None) -> None:
+        """Let `entry` veto a log that lacks it."""
         entries = [candidate for candidate in (entry, self.state.witness) if candidate is not None]
         witness = max(entries, key=lambda item: (item.term, item.index), default=None)
         self.state = DurableState(self.state.versions, witness)
@@ -48,11 +48,11 @@ class DurableRecord:
     def persist_witness(self, entry: Entry) -> Persist:
         """A roster needs no veto: a hospital offers it to a leader that lacks it, which commits it again."""
         if not isinstance(entry.body, RosterChanged):
-            self.note_witness(entry)
+            self._note_witness(entry)
         return Persist(self.state, ())
 
     def persist_version(self, job_id: str, version: ModelVersion, entry: Entry | None, is_shown: bool) -> Persist:
-        self.note_witness(entry)
+        self._note_witness(entry)
         self.state = DurableState(self.state.versions | {job_id: version}, self.state.witness)
         event_type = VersionShown if is_shown else VersionAdopted
         return Persist(self.state, (RecordEvent(event_type(version.round_id, version.digest, job_id)),))
