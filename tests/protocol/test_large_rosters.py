@@ -5,9 +5,10 @@ from collections import Counter
 from padsum.events import RoundOpenCommitted
 from padsum.protocol import log
 from padsum.protocol.messages import LogHead
-from padsum.protocol.round_messages import Abandon, Upload
+from padsum.protocol.round_messages import Abandon, Response, Upload
 from padsum.scheduling.spreading import OpeningSpreader
 from tests.protocol.jobs import JobScript
+from tests.protocol.scripting import POLICY
 
 
 class HubScript(JobScript):
@@ -44,6 +45,17 @@ def test_hospitals_outside_the_rounds_get_few_heads_but_always_the_last():
     script.run_until(lambda: script.hospitals[-1].build_witness().entry == script.state.version_entry)
     heads = [item.entry.body for key, item in script.delivered if key == 119 and isinstance(item, LogHead)]
     assert sum(isinstance(body, log.RoundSaved) for body in heads) < len(script.get_bodies(log.RoundSaved)) / 2
+
+
+def test_enough_participants_without_pads_witness_a_round_before_it_is_saved():
+    """Otherwise they alone could verify a snapshot that lacks the round."""
+    script = HubScript()
+    script.start_job("a", range(14, 40))
+    script.delay_messages(Response)
+    script.run_until(lambda: script.get_in_transit(0, Response))
+    entry = next(entry for entry in script.entries if isinstance(entry.body, log.RoundClosed))
+    witnesses = [script.hospitals[key].build_witness().entry for key in entry.body.participant_ids]
+    assert sum(witness.index >= entry.index for witness in witnesses) >= POLICY.min_participants
 
 
 def test_only_hubs_and_the_cohort_hear_of_an_abandoned_round():

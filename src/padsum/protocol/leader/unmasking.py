@@ -7,6 +7,7 @@ from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.timing import Timing
+from padsum.protocol.messages import LogHead
 from padsum.protocol.round_messages import Confirm, Reject, Response
 from padsum.scheduling.readiness import OVERDUE_FACTOR
 
@@ -48,11 +49,13 @@ class ClosedRound:
 
     def add_members(self, member_ids: Collection[int]) -> list[Effect]:
         """Return the messages so far, for members that are connected with the boot nonce of the plan."""
+        witness_ids, close = self.decoder.witness_ids.intersection(member_ids), self.decoder.close_message
+        heads: list[Effect] = [Send(tuple(sorted(witness_ids)), LogHead(close.entry))] if witness_ids else []
         if not (confirmer_ids := self.decoder.confirmer_ids.intersection(member_ids)):
-            return []
+            return heads
         self._connected_ids |= confirmer_ids
         self._waiting_ids |= confirmer_ids.intersection(self.decoder.holder_ids)
-        return [Send(tuple(sorted(confirmer_ids)), self.decoder.close_message), *self._send_unmasks()]
+        return [Send(tuple(sorted(confirmer_ids)), close), *heads, *self._send_unmasks()]
 
     def handle_disconnect(self, hospital_id: int) -> None:
         self._connected_ids.discard(hospital_id)
