@@ -192,6 +192,22 @@ def test_flower_project_with_the_message_api_trains(tmp_path):
     assert mu == pytest.approx(12 * lr, rel=0.2)
 
 
+def test_flower_app_follows_the_schedule_in_its_servers_loop(tmp_path):
+    project = importlib.import_module("tests.learning.plugins.test_flower_schedule")
+    # Each of the server's rates 12, 6 and 3 moves another parameter.
+    update = "msg.content['arrays']['0'].numpy() + 0.01 * (np.array([12, 6, 3, 1.5, 0]) == config['lr'])"
+    client = project.CLIENT.replace("np.float32(values)", update)
+    trainer = project.write_project(tmp_path, client, project.SERVERS["loop"])
+    (tmp_path / "job.toml").write_text(
+        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 3\noptimizer = "fedavg"\nprivacy.enabled = false'
+    )
+    learning = {"trainer": trainer, "data": None, "privacy": {"enabled": False}}
+    with start_idle_cluster(tmp_path, learning, rounds={"max_active_rounds": 1}) as cluster:
+        run_padsum("job", "start", cluster.directory, tmp_path / "job.toml")
+        _, model_path = export_finished_model(cluster)
+    assert safetensors.numpy.load_file(model_path)["arrays.0"] == pytest.approx([0.01] * 3 + [0] * 2, abs=0.003)
+
+
 def test_unmodified_flower_client_learns(tmp_path):
     flower_client = pytest.importorskip("tests.support.flower_client")
     trainer = f"flower:{flower_client.__file__}:client_fn"

@@ -99,12 +99,26 @@ TrainerFactory: TypeAlias = Callable[[TrainerContext], Trainer]
 
 
 @dataclass(frozen=True)
+class ServerSchedule:
+    """What a Flower ServerApp sends in its first `round_count` rounds, as the `text` of a job's option.
+
+    `failure` says why later rounds are unknown, and `problem` why no job can follow this server.
+    """
+
+    text: str = ""
+    round_count: int = 0
+    failure: str = ""
+    problem: str = ""
+
+
+@dataclass(frozen=True)
 class ModelDescription:
     """What a job records about its plug-in. With `image_size`, `feature_count` is that of the model's own encoder."""
 
     tensors: tuple[TensorLayout, ...] = ()
     feature_count: int = 0
     image_size: int | None = None
+    schedule: ServerSchedule | None = None
 
 
 @dataclass(frozen=True)

@@ -272,10 +272,6 @@ LOOP_SERVER = (
 )
 
 
-class ScheduleIgnoredError(Exception):
-    """Every round has had the first configuration."""
-
-
 def list_configurations(directory, server, round_numbers):
     with closing(IsolatedTrainer(write_project(directory, CONFIG_CLIENT, server), CONTEXT, 120)) as trainer:
         rows = []
@@ -363,21 +359,6 @@ def test_later_round_has_only_its_own_configuration_records():
         {"first": {"reset": True}},
         {"later": {"lr": 1}},
     ]
-
-
-@pytest.mark.xfail(strict=True, raises=ScheduleIgnoredError, reason="the ServerApp runs only up to its first message")
-def test_schedule_in_the_servers_own_loop_applies(tmp_path):
-    pytest.importorskip("flwr.serverapp.strategy")
-    server = SCHEDULING_SERVER.partition("    Scheduled().start")[0] + (
-        "    for number in range(1, 9):\n"
-        '        config, arrays = ConfigRecord({"lr": 12.0 / number}), ArrayRecord([np.zeros(5)])\n'
-        '        config.update({"epoch": 0, "server_round": number, "current_round": number})\n'
-        "        grid.send_and_receive(FedAvg().configure_train(number, arrays, config, grid))\n"
-    )
-    rates = [row[0] for row in list_configurations(tmp_path, server, [1, 3])]
-    if rates == [12, 12]:
-        raise ScheduleIgnoredError
-    assert rates == [12, 4]
 
 
 def test_strategy_that_needs_replies_keeps_its_first_configuration(tmp_path):

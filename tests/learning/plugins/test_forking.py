@@ -134,6 +134,33 @@ def test_only_seeded_python_generators_of_the_import_repeat_their_numbers(open_t
     assert {*first[2:], *second[2:]} == {float(np.float32(random.Random(0).random()))}
 
 
+def test_copies_of_a_seeded_python_generator_repeat_their_numbers(open_trainer):
+    statement = "import copy, random\ngenerators = [copy.deepcopy(random.Random(7)) for _ in range(4)]"
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    assert {*train_round(trainer, 1), *train_round(trainer, 2)} == {float(np.float32(random.Random(7).random()))}
+
+
+def test_only_seeded_torch_generators_of_the_import_repeat_their_numbers(open_trainer):
+    torch = pytest.importorskip("torch")
+    statement = """
+import torch
+class Source:
+    def __init__(self, generator):
+        self.generators = {"nested": (generator,)}
+    def random(self):
+        return torch.rand(1, generator=self.generators["nested"][0]).item()
+(random_generator := torch.Generator()).seed()
+generators = [Source(torch.Generator()), Source(random_generator)]
+generators += [Source(torch.Generator().manual_seed(seed)) for seed in (42, -1)]
+__import__("gc").collect()
+"""
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    assert len({*first[:2], *second[:2]}) == 4
+    expected = [torch.rand(1, generator=torch.Generator().manual_seed(seed)).item() for seed in (42, -1)]
+    assert list(first[2:]) == list(second[2:]) == expected
+
+
 @pytest.mark.parametrize("is_suspended", [False, True], ids=["import", "awaited approval"])
 def test_state_and_source_last_until_the_job_ends(tmp_path, is_suspended):
     (path := tmp_path / "client.py").write_text(source := CLIENT_SOURCE.format(statement=""))

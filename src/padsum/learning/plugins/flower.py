@@ -3,6 +3,7 @@
 import inspect
 import io
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import cache
 from itertools import zip_longest
 from pathlib import Path
@@ -24,8 +25,11 @@ from padsum.learning.plugins.flower_app import (
     capture_instruction,
     check_train_function,
 )
-from padsum.learning.plugins.flower_server import FlowerProject, read_project
+from padsum.learning.plugins.flower_probe import ProbingGrid
+from padsum.learning.plugins.flower_schedule import build_schedule, decode_schedule
+from padsum.learning.plugins.flower_server import FlowerProject, RecordingGrid, read_project
 from padsum.learning.plugins.forking import seed_global_generators
+from padsum.learning.plugins.preparation import SCHEDULE_OPTION
 from padsum.learning.plugins.roles import NamedArrays, build_layouts
 from padsum.learning.trainer import (
     Examples,
@@ -33,6 +37,7 @@ from padsum.learning.trainer import (
     ModelDescription,
     PluginSetupError,
     PredictionUnsupportedError,
+    ServerSchedule,
     TrainerContext,
     TrainerError,
 )
@@ -95,8 +100,10 @@ class FlowerTrainer:
         context: TrainerContext,
         needs_process_per_call: bool,
         project: FlowerProject | None = None,
+        find_schedule: Callable[[], ServerSchedule | None] = lambda: None,
     ) -> None:
         self._project = project or FlowerProject()
+        self._find_schedule = find_schedule
         self.state = b""
         self.needs_process_per_call = needs_process_per_call
         self.is_forked = False
@@ -111,13 +118,14 @@ class FlowerTrainer:
     def describe_model(self) -> ModelDescription:
         """Return the tensors of a new job. Raise TrainerError if an array needs a declared role."""
         self._project.check_options(self._context.options)
+        schedule = None if self._context.tensors else self._find_schedule()
         initial = _get_initial_arrays(self._open_client()[0], self._context)
         if not (layouts := build_layouts(initial, self._context.tensor_roles)):
             raise TrainerError(
                 "the Flower client has no trained parameters; define get_parameters, or set "
                 f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name)"
             )
-        return ModelDescription(layouts)
+        return ModelDescription(layouts, schedule=schedule)
 
     def get_initial_parameters(self) -> FloatArray:
         context = self._context
@@ -179,7 +187,7 @@ def create_flower_trainer(target: Any, context: TrainerContext, source_path: Pat
     """
     if isinstance(target, ClientApp):
         project = read_project(source_path) if source_path else FlowerProject()
-        return FlowerTrainer(_bind_app(target, project, context), context, context.hospital_id is not None, project)
+        return _create_app_trainer(target, project, context)
     if callable(target) and (create_client := _bind_client_function(target, context)):
         return FlowerTrainer(create_client, context, needs_process_per_call=True)
     get_client: Callable[[], Any] = cache(target) if callable(target) else lambda: target
@@ -193,8 +201,11 @@ def _unwrap_client(client: Any) -> NumPyClient:
     return client
 
 
-def _bind_app(app: ClientApp, project: FlowerProject, context: TrainerContext) -> Callable[[RecordDict], AppClient]:
+def _create_app_trainer(app: ClientApp, project: FlowerProject, context: TrainerContext) -> FlowerTrainer:
     check_train_function(app)
+    options = dict(context.options)
+    schedule = decode_schedule(str(text)) if (text := options.pop(SCHEDULE_OPTION, None)) else None
+    context = replace(context, options=options)
     path = context.options.get(INITIAL_PARAMETERS_OPTION)
     server_app = None if path else project.import_server_app()
     if not (path or server_app):
@@ -206,20 +217,28 @@ def _bind_app(app: ClientApp, project: FlowerProject, context: TrainerContext) -
     # The ServerApp derives the message's configuration from the other options itself.
     overrides = {key: value for key, value in context.options.items() if key not in project.run_config}
 
+    is_repeated, instruction = context.hospital_id is not None or bool(context.tensors), None
+
+    def find_schedule() -> ServerSchedule:
+        nonlocal instruction
+        if path:
+            return ServerSchedule()
+        instruction = capture_instruction(server_app, run_config, is_repeated, grid := ProbingGrid())
+        return build_schedule(grid.probes, replace(instruction, schedule={}).build_configs, overrides)
+
     def load_instruction() -> TrainInstruction:
         if path:
             return TrainInstruction(_load_arrays(str(path)), configs={"config": run_config})
-        return capture_instruction(
-            server_app, run_config, is_repeated=context.hospital_id is not None or bool(context.tensors)
-        )
-
-    # Only a hospital trains, which changes the strategy's state. Elsewhere the ServerApp runs once.
-    get_instruction = cache(load_instruction) if context.hospital_id is None else load_instruction
+        return replace(capture_instruction(server_app, run_config, is_repeated, RecordingGrid()), schedule=schedule)
 
     def create_client(state: RecordDict) -> AppClient:
-        return AppClient(app, _create_flower_context(context, run_config, state), get_instruction(), overrides)
+        nonlocal instruction
+        # Only a hospital trains, which changes the strategy's state. Elsewhere the ServerApp runs once.
+        if instruction is None or context.hospital_id is not None:
+            instruction = load_instruction()
+        return AppClient(app, _create_flower_context(context, run_config, state), instruction, overrides)
 
-    return create_client
+    return FlowerTrainer(create_client, context, context.hospital_id is not None, project, find_schedule)
 
 
 def _bind_client_function(function: Any, context: TrainerContext) -> Callable[[RecordDict], Any] | None:

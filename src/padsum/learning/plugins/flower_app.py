@@ -11,13 +11,12 @@ from flwr.client import ClientApp, NumPyClient
 from flwr.common import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from numpy.typing import NDArray
 
-from padsum.learning.plugins.flower_server import StrategyCall, capture_train_message, copy_configs
+from padsum.learning.plugins.flower_schedule import Configs, Schedule, apply_schedule
+from padsum.learning.plugins.flower_server import RecordingGrid, StrategyCall, capture_train_message, copy_configs
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
 # Under Flower, the server's code chooses the key. Its documentation uses these.
 ROUND_NUMBER_KEYS: Final = ("server_round", "server-round", "current_round")
-
-Configs = Mapping[str, Mapping[str, Any]]
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +30,7 @@ class TrainInstruction:
     configs: Configs = field(default_factory=lambda: {"config": {}})
     message_type: str = "train"
     strategy_call: StrategyCall | None = None
+    schedule: Schedule | None = None
 
     def build_configs(self, round_number: int) -> Configs:
         """Return the configurations that the server sends in `round_number`, which counts from 1."""
@@ -53,6 +53,7 @@ class TrainInstruction:
             for key in first.keys() & ROUND_NUMBER_KEYS:
                 if config.get(key) == first[key] and str(first[key]).isdecimal():
                     config[key] = type(first[key])(int(first[key]) + round_number - 1)
+        apply_schedule(configs, self.schedule or {}, round_number)
         return configs
 
     def _configure_round(self, round_number: int) -> Configs:
@@ -61,7 +62,8 @@ class TrainInstruction:
         try:
             message = self.strategy_call.configure_later_round(round_number - 1)
         except Exception:
-            logger.warning("the strategy needs the replies that padsum masks, so its first configuration stays")
+            if self.schedule is None:
+                logger.warning("the strategy needs the replies that padsum masks, so its first configuration stays")
             return {}
         return {} if message is None else copy_configs(message)
 
@@ -75,8 +77,10 @@ def _subtract_configs(configs: Configs, other_configs: Configs) -> Configs:
     return {name: values for name, values in differences.items() if values or name not in other_configs}
 
 
-def capture_instruction(server_app: Any, run_config: Mapping[str, Any], is_repeated: bool) -> TrainInstruction:
-    message, strategy_call = capture_train_message(server_app, run_config, is_repeated)
+def capture_instruction(
+    server_app: Any, run_config: Mapping[str, Any], is_repeated: bool, grid: RecordingGrid
+) -> TrainInstruction:
+    message, strategy_call = capture_train_message(server_app, run_config, is_repeated, grid)
     key, arrays = _get_only_arrays(message, "the ServerApp's train message")
     return TrainInstruction(arrays, key, copy_configs(message), message.metadata.message_type, strategy_call)
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from functools import wraps
 from itertools import chain, islice
 from pathlib import Path
-from typing import Any, Final, NoReturn, get_type_hints
+from typing import Any, Final, get_type_hints
 
 from flwr.common import Context, Message, RecordDict
 from flwr.common.config import flatten_dict
@@ -62,9 +62,15 @@ class _MessageSent(BaseException):
         self.message = message
 
 
-class _RecordingGrid(Grid):  # type: ignore[misc, unused-ignore]
+class RecordingGrid(Grid):  # type: ignore[misc, unused-ignore]
     def __init__(self, node_count: int = _NODE_COUNT) -> None:
         self._node_count = node_count
+        self.strategy_calls: list[StrategyCall] = []
+
+    def run_app(self, server_app: Any, context: Context) -> None:
+        self.strategy_calls.clear()
+        with _record_strategy_calls(self.strategy_calls):
+            server_app(self, context)
 
     def set_run(self, run: object) -> None:
         pass
@@ -82,12 +88,12 @@ class _RecordingGrid(Grid):  # type: ignore[misc, unused-ignore]
     def get_node_ids(self) -> list[int]:
         return list(range(1, self._node_count + 1))
 
-    def pull_messages(self, *_: object, **__: object) -> list[Message]:
+    def pull_messages(self, *_: Any, **__: Any) -> list[Message]:
         return []
 
-    def send_and_receive(self, messages: Iterable[Message], **_: object) -> NoReturn:
+    def send_and_receive(self, messages: Iterable[Message], **_: object) -> list[Any]:
         message = next(iter(messages), None)
-        if message is None or message.metadata.message_type.partition(".")[0] != "train":
+        if message is None or not is_train_message(message):
             message_type = message and message.metadata.message_type
             raise TrainerError(f"the ServerApp's first message has message_type={message_type!r}; expected 'train'")
         raise _MessageSent(message)
@@ -108,21 +114,32 @@ class StrategyCall:
     config: Any
     given_values: Mapping[str, Any]
     returned_configs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
+    _later_rounds: list[int] = field(default_factory=list)
 
-    def configure_later_round(self, round_count: int) -> Message | None:
-        """Return the message of `round_count` rounds later. The strategy keeps its state, so call this only once."""
-        strategy, last_round = self.strategy, self.server_round + round_count
-        strategies = [strategy]
+    def list_strategies(self) -> list[Any]:
+        """Return the strategy, and those that it wraps."""
+        strategies = [self.strategy]
         while hasattr(wrapped := getattr(strategies[-1], "strategy", None), "configure_train"):
             strategies.append(wrapped)
+        return strategies
+
+    def configure_later_round(self, round_count: int) -> Message | None:
+        """Return the message of `round_count` rounds later. The strategy keeps its state, so the counts must rise."""
+        strategy, strategies, last_round = self.strategy, self.list_strategies(), self.server_round + round_count
         limits = [getattr(item, name, 0) for item in strategies for name in ("min_available_nodes", "min_train_nodes")]
-        grid = _RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
+        grid = RecordingGrid(max(_MIN_REPLAYED_NODE_COUNT, *limits))
         with _replace_server_runtime(Path.is_dir):
             # An app's own schedule may change the configuration in place. Flower's strategies have none.
             if not all(item.configure_train.__module__.startswith("flwr.") for item in strategies):
-                for server_round in range(self.server_round + 1, last_round):
+                for server_round in range(max(self._later_rounds, default=self.server_round) + 1, last_round):
                     list(strategy.configure_train(server_round, self.arrays, self.config, grid))
-            return next(iter(strategy.configure_train(last_round, self.arrays, self.config, _RecordingGrid())), None)
+            message = next(iter(strategy.configure_train(last_round, self.arrays, self.config, RecordingGrid())), None)
+        self._later_rounds.append(last_round)
+        return message
+
+
+def is_train_message(message: Message) -> bool:
+    return bool(message.metadata.message_type.partition(".")[0] == "train")
 
 
 def copy_configs(message: Message) -> dict[str, dict[str, Any]]:
@@ -130,7 +147,7 @@ def copy_configs(message: Message) -> dict[str, dict[str, Any]]:
 
 
 def capture_train_message(
-    server_app: Any, run_config: Mapping[str, Any], is_repeated: bool
+    server_app: Any, run_config: Mapping[str, Any], is_repeated: bool, grid: RecordingGrid
 ) -> tuple[Message, StrategyCall | None]:
     """Run `server_app` until it sends its first message. Return that, and the call that made it, if a strategy did.
 
@@ -138,20 +155,19 @@ def capture_train_message(
     """
     # An app that handles this error chooses another directory, and must not overwrite the files of an earlier run.
     with suppress(FileExistsError):
-        return _run_server_app(server_app, run_config, None)
-    return _run_server_app(server_app, run_config, Path.is_dir if is_repeated else _is_empty_directory)
+        return _run_server_app(server_app, run_config, grid, None)
+    return _run_server_app(server_app, run_config, grid, Path.is_dir if is_repeated else _is_empty_directory)
 
 
 def _run_server_app(
-    server_app: Any, run_config: Mapping[str, Any], is_reusable: Callable[[Path], bool] | None
+    server_app: Any, run_config: Mapping[str, Any], grid: RecordingGrid, is_reusable: Callable[[Path], bool] | None
 ) -> tuple[Message, StrategyCall | None]:
     context = Context(run_id=0, node_id=0, node_config={}, state=RecordDict(), run_config=dict(run_config))
-    calls: list[StrategyCall] = []
     try:
-        with _replace_server_runtime(is_reusable), _record_strategy_calls(calls):
-            server_app(_RecordingGrid(), context)
+        with _replace_server_runtime(is_reusable):
+            grid.run_app(server_app, context)
     except _MessageSent as sent:
-        return sent.message, next(iter(calls), None)
+        return sent.message, next(iter(grid.strategy_calls), None)
     raise TrainerError("the ServerApp has ended without sending a train message")
 
 
@@ -163,7 +179,7 @@ def _record_strategy_calls(calls: list[StrategyCall]) -> Iterator[None]:
         value = object.__getattribute__(strategy, name)
         if name == "start":
             return _omit_evaluation(value)
-        if name != "configure_train":
+        if name != "configure_train" or calls:
             return value
 
         def configure_train(*arguments: Any, **options: Any) -> Any:

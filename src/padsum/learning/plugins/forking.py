@@ -19,6 +19,8 @@ from padsum.learning.trainer import TrainerError
 
 # NumPy takes 128 bits from the operating system for a generator without a seed.
 _MIN_SYSTEM_ENTROPY = 2**96
+# `torch.Generator.seed` takes 64 bits from it, and leaves no other trace. The highest values are negative seeds.
+_TORCH_SYSTEM_SEEDS = range(2**48, 2**64 - 2**48)
 
 # By `id`, since a subclass may be unhashable.
 _unseeded_python_generators: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
@@ -27,7 +29,7 @@ _unseeded_python_generators: WeakValueDictionary[int, random.Random] = WeakValue
 @contextmanager
 def record_unseeded_generators() -> Iterator[None]:
     """Record each `random.Random` whose last seed is from the operating system. Its state does not show that."""
-    set_seed = random.Random.seed
+    set_seed, set_state = random.Random.seed, random.Random.setstate
 
     def seed_and_record(generator: random.Random, a: Any = None, version: int = 2) -> None:
         set_seed(generator, a, version)
@@ -35,7 +37,11 @@ def record_unseeded_generators() -> Iterator[None]:
         if a is None:
             _unseeded_python_generators[id(generator)] = generator
 
-    with mock.patch.object(random.Random, "seed", seed_and_record):
+    def set_state_and_record(generator: random.Random, state: Any) -> None:
+        set_state(generator, state)  # A copy is created without a seed, and then gets its state.
+        _unseeded_python_generators.pop(id(generator), None)
+
+    with mock.patch.multiple(random.Random, seed=seed_and_record, setstate=set_state_and_record):
         yield
 
 
@@ -56,6 +62,7 @@ def run_forked(compute: Callable[[], bytes]) -> bytes:
     """Return the result of `compute` in a child process. Raise TrainerError if that ends without one."""
     random_state = random.getstate()
     _find_unseeded_generators()  # The child freezes its objects, and would find none.
+    _find_unseeded_torch_generators()
     # Unlike a pipe, a file needs no end-of-file, which the descendants of a crashed child would withhold.
     with open(os.memfd_create("result"), "w+b") as file:
 
@@ -85,6 +92,8 @@ def seed_global_generators(seed: int) -> None:
         generator.state = type(generator)().state
     for python_generator in list(_unseeded_python_generators.values()):
         random.Random.seed(python_generator)
+    for torch_generator in _find_unseeded_torch_generators():
+        torch_generator.seed()
 
 
 @cache
@@ -97,6 +106,24 @@ def _find_unseeded_generators() -> list[np.random.BitGenerator]:
         for item in generators
         if isinstance(entropy := getattr(item.seed_seq, "entropy", None), int) and entropy >= _MIN_SYSTEM_ENTROPY
     ]
+
+
+@cache
+def _find_unseeded_torch_generators() -> list[Any]:
+    """Return the `torch.Generator` objects of the imports that have the default seed, or one from `seed()`."""
+    if not (torch := sys.modules.get("torch")):
+        return []
+    generators: dict[int, Any] = {}
+    containers = gc.get_objects()
+    while containers:
+        # The collector tracks neither a generator, nor a tuple or dict that holds only such objects.
+        items = [item for item in gc.get_referents(*containers) if not gc.is_tracked(item)]
+        generators |= {id(item): item for item in items if type(item) is torch.Generator}
+        containers = list({id(item): item for item in items if type(item) is dict or type(item) is tuple}.values())
+    generators.pop(id(torch.default_generator), None)
+    default_seed = torch.Generator().initial_seed()
+    seeds = ((item, item.initial_seed()) for item in generators.values())
+    return [item for item, seed in seeds if seed == default_seed or seed in _TORCH_SYSTEM_SEEDS]
 
 
 def _run_child(function: Callable[[], None]) -> int:

@@ -1,0 +1,173 @@
+"""Runs a ServerApp past its first message, in forks with synthetic replies, and records what it sends."""
+
+import os
+import random
+import signal
+import sys
+import time
+from collections.abc import Iterable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from itertools import islice
+from typing import IO, Any, Final, NoReturn
+
+import msgspec
+import numpy as np
+from flwr.common import Array, ArrayRecord, Context, Message, MetricRecord, RecordDict
+
+from padsum.learning.plugins.flower_server import RecordingGrid, copy_configs, is_train_message
+from padsum.learning.plugins.sandbox import discard_output
+
+_TIMEOUT_S: Final = 60
+_MAX_ROUND_COUNT: Final = 2000
+_REPLY_COUNT: Final = 3  # The server's aggregation takes time for each.
+_METRIC_NAMES: Final = ("loss", "train_loss", "eval_loss", "accuracy")
+_ARRAY_RECORD_WORDS: Final = ("array", "model", "param", "weight")
+
+
+class SentRound(msgspec.Struct, frozen=True):
+    message_type: str
+    configs: dict[str, dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class Probe:
+    """`failure` says why the ServerApp has not ended, so that it might send more than `rounds`."""
+
+    rounds: list[SentRound]
+    failure: str
+
+
+class ProbingGrid(RecordingGrid):
+    """The first train message ends the ServerApp as usual, but only after it has gone on in three forks.
+
+    In the first two `probes`, all metrics fall and the arrays stay. In the third, both rise.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.probes: list[Probe] = []
+        self._output: IO[bytes] | None = None  # Only a fork has one.
+        self._is_rising = False
+        self._round_count = self._last_node_id = 0
+        self._pending_replies: dict[str, Message] = {}
+
+    def run_app(self, server_app: Any, context: Context) -> None:
+        try:
+            super().run_app(server_app, context)
+        except BaseException as error:
+            if self._output is None:
+                raise
+            has_ended = isinstance(error, SystemExit) and not error.code
+            self._end_fork("" if has_ended else f"it has raised {type(error).__name__}: {error}")
+        if self._output is not None:
+            self._end_fork("")
+
+    def send_and_receive(self, messages: Iterable[Message], **_: object) -> list[Message]:
+        return self.pull_messages(self.push_messages(messages))
+
+    def push_messages(self, messages: Iterable[Message], **_: object) -> list[str]:
+        sent = list(islice(messages, _REPLY_COUNT))
+        if self._output is None and not (sent and is_train_message(sent[0]) and self._start_forks()):
+            super().push_messages(sent)
+        if sent and is_train_message(sent[0]):
+            # A loop over the nodes sends one round in many calls.
+            if len(sent) > 1 or not self._round_count or sent[0].metadata.dst_node_id != self._last_node_id + 1:
+                self._record_round(sent[0])
+            self._last_node_id = sent[-1].metadata.dst_node_id
+        for message in sent:
+            vars(message.metadata)["_message_id"] = os.urandom(16).hex()  # As Flower's own grids set it.
+            self._pending_replies[message.metadata.message_id] = self._create_reply(message)
+        return [message.metadata.message_id for message in sent]
+
+    def pull_messages(self, *arguments: Any, **options: Any) -> list[Message]:
+        """The name of the only argument differs between Flower's releases."""
+        replies, message_ids = self._pending_replies, next(iter((*arguments, *options.values())), None)
+        return [replies.pop(item) for item in list(replies if message_ids is None else message_ids) if item in replies]
+
+    def _start_forks(self) -> bool:
+        """Return True in each fork. Return False in this process, once `probes` has their results."""
+        random_state, forks = random.getstate(), []
+        with ExitStack() as stack:
+            for is_rising in (False, False, True):
+                descriptor = os.memfd_create("probe")
+                if not (process_id := os.fork()):
+                    stack.pop_all()
+                    self._output, self._is_rising = open(descriptor, "wb", buffering=0), is_rising  # noqa: SIM115
+                    self._prepare_fork(descriptor)
+                    random.setstate(random_state)  # Python reseeds a fork.
+                    return True
+                forks.append((process_id, stack.enter_context(open(descriptor, "rb"))))
+            self.probes = [_read_probe(*item) for item in forks]
+        return False
+
+    def _prepare_fork(self, descriptor: int) -> None:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(_TIMEOUT_S)
+        discard_output(descriptor)
+        if torch := sys.modules.get("torch"):
+            torch.set_num_threads(1)  # A fork lacks OpenMP's threads, and would wait for them.
+        time.sleep = lambda _: None
+        # The names of the client's metrics are unknown, so every record has every name.
+        get_metric, has_metric = MetricRecord.__getitem__, MetricRecord.__contains__
+        for name, method in {
+            "__getitem__": lambda record, key: get_metric(record, key) if has_metric(record, key) else self._metric,
+            "__contains__": lambda *_: True,
+        }.items():
+            setattr(MetricRecord, name, method)
+
+    @property
+    def _metric(self) -> float:
+        return 0.6 * self._round_count if self._is_rising else 0.5 / self._round_count**3
+
+    def _record_round(self, message: Message) -> None:
+        if self._round_count == _MAX_ROUND_COUNT:
+            self._end_fork(f"padsum follows at most {_MAX_ROUND_COUNT} rounds")
+        self._round_count += 1
+        self._write_item(SentRound(message.metadata.message_type, copy_configs(message)))
+
+    def _create_reply(self, message: Message) -> Message:
+        strategies = self.strategy_calls[0].list_strategies() if self.strategy_calls else []
+        count_names = {"num-examples", *(getattr(item, "weighted_by_key", "num-examples") for item in strategies)}
+        metrics = dict.fromkeys(_METRIC_NAMES, self._metric) | dict.fromkeys(count_names, 10 + 10 * self._is_rising)
+        content = RecordDict({"metrics": MetricRecord({**metrics})})
+        for name, record in message.content.array_records.items() if is_train_message(message) else ():
+            content[name] = arrays = ArrayRecord()
+            for key, array in record.items():
+                is_changed = self._is_rising and array.dtype.startswith("float")
+                arrays[key] = Array(np.asarray(array.numpy() + 0.01 * self._round_count)) if is_changed else array
+        content.__class__ = _ReplyContent  # Only now, since each assignment looks up its key.
+        return Message(content, reply_to=message)
+
+    def _write_item(self, item: SentRound | str) -> None:
+        if self._output is not None:
+            content = msgspec.msgpack.encode(item)
+            self._output.write(len(content).to_bytes(4) + content)
+
+    def _end_fork(self, failure: str) -> NoReturn:
+        try:
+            self._write_item(failure)
+        finally:
+            os._exit(0)
+
+
+class _ReplyContent(RecordDict):  # type: ignore[misc, unused-ignore]
+    """The names of the client's records are unknown too."""
+
+    def __getitem__(self, key: str) -> Any:
+        if key in self:
+            return super().__getitem__(key)
+        is_array_record = self.array_records and any(word in key.lower() for word in _ARRAY_RECORD_WORDS)
+        return next(iter((self.array_records if is_array_record else self.metric_records).values()))
+
+
+def _read_probe(process_id: int, file: IO[bytes]) -> Probe:
+    exit_status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    rounds: list[SentRound] = []
+    file.seek(0)
+    while (size := int.from_bytes(file.read(4))) and len(content := file.read(size)) == size:
+        if isinstance(item := msgspec.msgpack.decode(content, type=SentRound | str), str):
+            return Probe(rounds, item)
+        rounds.append(item)
+    is_timeout = exit_status == -signal.SIGALRM
+    return Probe(rounds, f"it has taken over {_TIMEOUT_S} s" if is_timeout else f"it has ended with {exit_status=}")
