@@ -9,7 +9,6 @@ import pytest
 from padsum.learning.plugins import installation
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import PluginSetupError
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_contributor, build_job, create_model
 
 PLUGIN_SOURCE = """
@@ -64,7 +63,6 @@ def test_plugin_gives_no_upload_while_another_release_is_installed(tmp_path, mon
         contributor.site.close()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="0.5.0 imports this file at its first test round")
 def test_running_hospital_of_0_5_0_can_import_the_code_of_a_test_round():
     """The deleted names are those that the modules of 0.5.0, which it has in memory, lack."""
     output = run_python("""
@@ -76,5 +74,4 @@ try:
 except ImportError as error:
     print(error)
 """)
-    with mark_known_issue():
-        assert "cannot import name" not in output
+    assert "cannot import name" not in output

@@ -26,8 +26,13 @@ def test_interval_is_shown_and_holds_under_the_noise_of_14_labels():
     assert all(estimate.low <= expected <= estimate.high < estimate.low + 0.27 for estimate, expected in results)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides the tails, so the prior decides")
 def test_interval_holds_for_heavy_tails_under_the_noise_of_14_labels():
     results = [measure_report("cauchy", 3.5, 0.5, np.random.default_rng(seed)) for seed in range(8)]
+    assert sum(item is not None and item.low > expected for item, expected in results) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only intervals that noise has raised are narrow enough")
+def test_shown_intervals_hold_for_a_rare_label_with_ties_under_the_noise_of_14_labels():
+    results = [measure_report("relu", 3.5, 0.1, np.random.default_rng(seed)) for seed in range(7000, 7020)]
     with mark_known_issue():
-        assert sum(item is not None and item.low > expected for item, expected in results) <= 1
+        assert all(item is None or item.low <= expected for item, expected in results)

@@ -8,7 +8,6 @@ import pytest
 from benchmarks.auprc_coverage import draw_evaluation, draw_logits
 from padsum.learning.final.federated import compute_federated_metrics
 from padsum.learning.final.metrics import LabelAnalysis
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 PREVALENCE = 0.25
 
@@ -43,9 +42,7 @@ def test_intervals_hold_for_crowded_or_tied_scores(name):
     assert all(share.low <= expected <= share.high < share.low + 0.2 for share, expected in bins)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the prior smooths a plateau of the ROC curve")
 def test_intervals_hold_for_two_kinds_of_positives_under_the_default_noise():
     bins = [item for seed in range(100, 108) for item in measure_bins("subtle", 1.0, seed) if item[0]]
     assert len(bins) >= 30
-    with mark_known_issue():
-        assert np.mean([share.low <= expected <= share.high for share, expected in bins]) >= 0.92
+    assert np.mean([share.low <= expected <= share.high for share, expected in bins]) >= 0.92

@@ -14,7 +14,6 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_weights
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
 
 ROW_COUNT = 40_000
@@ -128,18 +127,23 @@ def test_job_with_large_logits_reports_the_figures_of_its_model():
         assert metrics.estimates[f"{name}_sensitivity"].value == pytest.approx(expected, abs=0.005)
 
 
-@pytest.mark.parametrize(
-    "deviation",
-    [
-        DEFAULT_DEVIATION,
-        pytest.param(
-            3 * DEFAULT_DEVIATION,
-            marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise hides where scores begin"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("deviation", [DEFAULT_DEVIATION, 3 * DEFAULT_DEVIATION])
 def test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid(deviation):
     logits, labels = draw_logits("sigmoid")
     thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, deviation, 60) if item]
-    with mark_known_issue():
-        assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
+    assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
+
+
+@pytest.mark.parametrize("deviation", [0.0, DEFAULT_DEVIATION, 3 * DEFAULT_DEVIATION])
+@pytest.mark.parametrize(
+    ("squash", "scale", "offset"), [(np.tanh, 1.5, -2), (np.tanh, 0.75, -2.5), (expit, 1.5, -5), (expit, 3, -4)]
+)
+def test_sensitive_threshold_of_squashed_scores_keeps_both_rates(squash, scale, offset, deviation):
+    """A sensitivity of exactly 0.9 has a specificity of 0.59."""
+    logits, labels = draw_logits("normal")
+    scores = squash(scale * logits + offset).astype(np.float32)
+    thresholds = [item.thresholds[1] for item in calibrate_logits(scores, labels, deviation, 30 if deviation else 1)]
+    sensitivities = np.array([np.mean(scores[labels == 1] >= item) for item in thresholds])
+    specificities = np.array([np.mean(scores[labels == 0] < item) for item in thresholds])
+    assert sensitivities.mean() >= 0.9 and specificities.mean() >= 0.2
+    assert np.mean(specificities < 0.02) < 0.1

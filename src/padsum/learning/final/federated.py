@@ -126,13 +126,13 @@ def _analyze_curves(
         name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
         for name, value in _order_operating_points(values, calibration).items()
     }
-    auprcs = posterior.draw_auprcs(prevalence)
-    intervals["auprc"] = _build_interval(float(np.median(auprcs)), auprcs)
+    intervals["auprc"] = _build_interval(*posterior.estimate_auprc(prevalence), counts)
+    ratios = _estimate_ratios(analysis, posterior, prevalence, counts)
     estimates: dict[str, Estimate | None] = {
         name: Estimate(*np.clip([value, low, high], 0, 1).tolist())
         if high - low <= _get_max_width(name, prevalence)
         else None
-        for name, (value, low, high) in (intervals | _estimate_ratios(analysis, posterior, prevalence)).items()
+        for name, (value, low, high) in (intervals | ratios).items()
     }
     estimates["prevalence"] = Estimate(prevalence, prevalence, prevalence)
     if curves.auc is not None:
@@ -166,20 +166,24 @@ def _compute_linear_radii(
 
 
 def _estimate_ratios(
-    analysis: LabelAnalysis, posterior: RocPosterior, prevalence: float
+    analysis: LabelAnalysis, posterior: RocPosterior, prevalence: float, counts: Values
 ) -> dict[str, tuple[float, float, float]]:
     """Return the value and interval of each reliability bin's share of positives."""
-    replicates = [analysis.compute_ratios(curves, prevalence) for curves in posterior.draw_curves()]
+    replicates = [[analysis.compute_ratios(curves, prevalence) for curves in row] for row in posterior.draw_curves()]
     return {
-        name: _build_interval(value, np.array([item[name] for item in replicates]))
+        name: _build_interval(value, np.array([[item[name] for item in row] for row in replicates]), counts)
         for name, value in analysis.compute_ratios(posterior.compute_curves(), prevalence).items()
     }
 
 
-def _build_interval(value: float, replicates: Values) -> tuple[float, float, float]:
-    """Laplace's approximation misses a skew, so the longer side counts for both."""
-    radius = float(np.abs(np.quantile(replicates, INTERVAL_LEVELS) - value).max())
-    return value, value - radius, value + radius
+def _build_interval(value: float, replicates: Values, counts: Values) -> tuple[float, float, float]:
+    """Return `value` and the limits of the union of the intervals of each row of `replicates`.
+
+    No smooth curve has a share of exactly 0 or 1, so each limit allows for one more patient.
+    """
+    lows, highs = np.quantile(replicates, INTERVAL_LEVELS, axis=1)
+    margin = 1 / float(counts.sum())
+    return value, min(float(lows.min()), value) - margin, max(float(highs.max()), value) + margin
 
 
 def _get_max_width(name: str, prevalence: float) -> float:

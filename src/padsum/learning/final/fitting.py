@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from scipy import optimize, special  # type: ignore[import-untyped]
 
 from padsum.learning.calibration import NEUTRAL_PREVALENCE, Calibration, LabelCalibration
-from padsum.learning.final import unbalanced
+from padsum.learning.final import squashed, statistic, unbalanced
 from padsum.learning.final.curves import (
     OPERATING_REPEAT_COUNT,
     QUANTILE_LEVELS,
@@ -31,9 +31,7 @@ from padsum.learning.final.statistic import (
     CALIBRATION_THRESHOLDS,
     FinalEvaluation,
     FinalSum,
-    get_calibration_thresholds,
 )
-from padsum.learning.signed_job import DEFAULT_MODEL_FORMAT
 
 # The separation is the distance between the classes' means, in deviations. These give AUCs of 0.514 and 0.9998.
 _SEPARATION_RANGE: Final = (0.05, 5.0)
@@ -43,6 +41,9 @@ _LOG_RATIO_PRIOR: Final = 0.25
 # Of the logarithm of a deviation below 1. Noisy curves can resemble a step, and a slope that is too steep costs most.
 _NARROW_PRIOR: Final = 0.5
 _MISFIT: Final = 0.01  # Of a share or an AUC, since real scores are not exactly normal.
+# In log posterior. To take logits for squashed scores moves the threshold little, but the reverse flags every image.
+_SQUASHING_ALLOWANCE: Final = 2.0
+_RECTIFIED_MARGIN: Final = 1.0
 # Log likelihood ratios from -15 to 15, in place of the quantiles of a model whose scores are unknown.
 _DEFAULT_LOG_RATIOS: Final = 0.3 * np.sinh(np.linspace(-4.6, 4.6, len(QUANTILE_LEVELS)))
 
@@ -115,20 +116,35 @@ def _choose_label_thresholds(fit: _NormalClasses | None, given: LabelCalibration
 
 @lru_cache(maxsize=2)
 def _fit_labels(validation: FinalSum) -> tuple[_NormalClasses | None, ...]:
-    model_format = validation.model_format or DEFAULT_MODEL_FORMAT
-    return tuple(_fit_label(curves, model_format) if curves else None for curves in decode_curves(validation))
+    # A running hospital of 0.5.0 imports this file with its own modules, which lack the names of format 7.
+    has_wide_thresholds = bool(getattr(validation, "model_format", None))
+    return tuple(_fit_label(curves, has_wide_thresholds) if curves else None for curves in decode_curves(validation))
 
 
-def _fit_label(curves: NoisyCurves, model_format: int) -> _NormalClasses | None:
-    edges = get_calibration_thresholds(model_format)
-    classes = _fit_classes(curves, edges)
-    if model_format < 7:
+def _fit_label(curves: NoisyCurves, has_wide_thresholds: bool) -> _NormalClasses | None:
+    edges = statistic.get_calibration_thresholds(7) if has_wide_thresholds else CALIBRATION_THRESHOLDS
+    classes, cost = _fit_classes(curves, edges)
+    if not has_wide_thresholds:
         return classes  # The job's test round has measured, or will measure, at this fit's thresholds.
-    threshold = find_sensitive_threshold(curves, edges, classes.compute_shares(edges)[1])
+    if (threshold := _find_squashed_threshold(curves, edges, cost)) is None:
+        threshold = find_sensitive_threshold(curves, edges, classes.compute_shares(edges)[1])
     return None if threshold is None else _NormalClasses(classes.means, classes.deviations, threshold)
 
 
-def _fit_classes(curves: NoisyCurves, edges: Values) -> _NormalClasses:
+def _find_squashed_threshold(curves: NoisyCurves, edges: Values, unbounded_cost: float) -> float | None:
+    """Return None unless the scores look like those of a sigmoid or tanh."""
+    squashings = [item for item in squashed.SQUASHINGS if not item.is_refuted(curves, edges)]
+    fits = [(*_fit_classes(curves, item.compute_latents(edges), is_latent=True), item) for item in squashings]
+    if not (fits := [item for item in fits if item[1] < unbounded_cost + _SQUASHING_ALLOWANCE]):
+        return None
+    classes, cost, squashing = min(fits, key=lambda item: item[1])
+    if _fit_classes(curves, squashed.compute_rectified_latents(edges), is_latent=True)[1] < cost - _RECTIFIED_MARGIN:
+        return None
+    return squashing.find_threshold(curves, edges, classes.means, classes.deviations)
+
+
+def _fit_classes(curves: NoisyCurves, edges: Values, is_latent: bool = False) -> tuple[_NormalClasses, float]:
+    """Return the fit and its negative log posterior. Few latent `edges` are distinct, so that fit has more priors."""
     sampling_variances = 0.1 / curves.effective_counts + _MISFIT**2
     share_deviations = np.sqrt(curves.share_deviations**2 + sampling_variances)[:, None]
     auc_deviation = math.sqrt(curves.auc_deviation**2 + sampling_variances.mean())
@@ -137,6 +153,8 @@ def _fit_classes(curves: NoisyCurves, edges: Values) -> _NormalClasses:
         center, log_deviation, separation, log_ratio, _ = parameters.tolist()
         # The curves cannot show a spread below the distance between two thresholds.
         deviation = math.hypot(math.exp(log_deviation), np.interp(center, edges, np.gradient(edges)) / 4)
+        if is_latent:
+            deviation = squashed.LATENT_DEVIATION * math.exp(log_deviation)
         signs = np.array([-0.5, 0.5])
         return _NormalClasses(center + signs * separation * deviation, deviation * np.exp(signs * log_ratio))
 
@@ -151,10 +169,16 @@ def _fit_classes(curves: NoisyCurves, edges: Values) -> _NormalClasses:
             _LOG_RATIO_PRIOR,
             1,
         ]
+        if is_latent:
+            priors = np.append(priors[1:], parameters[[1, 0]] / squashed.LATENT_PRIORS)
         return np.concatenate([(share_errors / share_deviations).ravel(), [auc_error / auc_deviation], priors])
 
-    mixture = make_monotone(merge_thresholds(curves.shares, edges).mean(axis=0))
-    low, median, high = find_quantiles(mixture, np.array([0.25, 0.5, 0.75]), edges)
-    start = [median, math.log(max((high - low) / 2, 1)), 1, 0, 0]
-    limits = np.array([2 * edges[-1], math.ceil(math.log(edges[-1])) + 1, _SEPARATION_RANGE[1], 2, 3])
-    return build_classes(optimize.least_squares(compute_residuals, start, bounds=(-limits, limits)).x)
+    start = [0.0, 0.0, 1, 0, 0]
+    if not is_latent:
+        mixture = make_monotone(merge_thresholds(curves.shares, edges).mean(axis=0))
+        low, median, high = find_quantiles(mixture, np.array([0.25, 0.5, 0.75]), edges)
+        start[:2] = median, math.log(max((high - low) / 2, 1))
+    extent = np.abs(edges).max()
+    limits = np.array([2 * extent, math.ceil(math.log(extent)) + 1, _SEPARATION_RANGE[1], 2, 3])
+    fit = optimize.least_squares(compute_residuals, start, bounds=(-limits, limits))
+    return build_classes(fit.x), float(fit.cost)

@@ -18,21 +18,32 @@ from padsum.learning.final.curves import (
     make_monotone,
     merge_thresholds,
 )
-from padsum.learning.final.metrics import REPLICATE_COUNT, compute_auprc
+from padsum.learning.final.metrics import compute_auprc
 from padsum.learning.final.smoothing import MIN_SHARE_DEVIATION, build_bumps, build_curves, compute_covariance_root
 
 
 class _ShapePrior(NamedTuple):
-    """The deviations of the separation's slope, of its change in both tails, and of each bump's height."""
+    """The deviations of the separation's slope, of its change in both tails, and of each bump's height.
+
+    The first two may have a mean.
+    """
 
     probability: float
     slope_deviation: float
     tail_deviation: float
     bump_deviation: float
+    slope_mean: float = 0.0
+    tail_mean: float = 0.0
 
 
-# Nearly normal scores under some monotone map, and any others, such as those with heavy tails.
-_SHAPE_PRIORS: Final = (_ShapePrior(0.7, 0.3, 0.15, 0.1), _ShapePrior(0.3, 0.3, 0.8, 0.3))
+_SHAPE_PRIORS: Final = (
+    _ShapePrior(0.3, 0.3, 0.15, 0.1),  # Nearly normal scores, under some monotone map.
+    _ShapePrior(0.25, 0.2, 0.5, 0.2, tail_mean=1.5),  # Heavy tails, in which the classes are alike.
+    _ShapePrior(0.25, 0.4, 0.5, 0.25, slope_mean=1.0),  # Obvious positives beside subtle ones.
+    _ShapePrior(0.2, 0.3, 0.8, 0.3),  # Any others.
+)
+_MIN_PLAUSIBLE_WEIGHT: Final = 0.05
+_DRAW_COUNT: Final = 250  # Per plausible shape.
 _SEPARATION_MEAN: Final = 1.5
 _SEPARATION_DEVIATION: Final = 1.5
 _POSITIONS: Final = np.linspace(-6, 6, 161)
@@ -52,25 +63,31 @@ _DERIVATIVE_STEP: Final = 1e-3
 
 
 class RocPosterior:
-    """Plausible curves, given the noise and the sampling of patients. Each prior counts by its evidence."""
+    """Plausible curves, given the noise and the sampling of patients.
+
+    For an estimate, each prior counts by its evidence. An interval must hold under every prior that the sum does not
+    rule out, since strong noise leaves their weights nearly unchanged. So the draws have a row for each of those.
+    """
 
     def __init__(self, curves: NoisyCurves, thresholds: Values) -> None:
         self._fits = [_RocFit(curves, thresholds, prior) for prior in _SHAPE_PRIORS]
         self._weights = special.softmax([fit.log_evidence for fit in self._fits])
-        counts = np.round(self._weights * REPLICATE_COUNT).astype(int)
-        self._replicate_fits = [fit for fit, count in zip(self._fits, counts, strict=True) for _ in range(count)]
+        indices = np.flatnonzero(self._weights > _MIN_PLAUSIBLE_WEIGHT)
+        self._plausible_fits, self._plausible_weights = [self._fits[index] for index in indices], self._weights[indices]
 
     def compute_curves(self) -> Values:
         """Return each class's share below each distinct threshold, between the end points 0 and 1."""
         return np.asarray(np.average([fit.compute_mode() for fit in self._fits], axis=0, weights=self._weights))
 
-    def draw_auprcs(self, prevalence: float) -> Values:
-        generator = np.random.default_rng(0)
-        return np.array([fit.draw_auprc(generator, prevalence) for fit in self._replicate_fits])
+    def estimate_auprc(self, prevalence: float) -> tuple[float, Values]:
+        """Return the estimate and the draws."""
+        generator, fits = np.random.default_rng(0), self._plausible_fits
+        draws = np.array([[fit.draw_auprc(generator, prevalence) for _ in range(_DRAW_COUNT)] for fit in fits])
+        return float(np.average(np.median(draws, axis=1), weights=self._plausible_weights)), draws
 
-    def draw_curves(self) -> list[Values]:
+    def draw_curves(self) -> list[list[Values]]:
         generator = np.random.default_rng(0)
-        return [fit.draw_curves(generator) for fit in self._replicate_fits]
+        return [[fit.draw_curves(generator) for _ in range(_DRAW_COUNT)] for fit in self._plausible_fits]
 
 
 class _RocFit:
@@ -85,11 +102,13 @@ class _RocFit:
         self._patient_counts, self._steps = curves.effective_counts, np.diff(edges) / edges.std()
         mixture = make_monotone(merge_thresholds(curves.shares, thresholds).mean(axis=0))[1:-1]
         self._median_index = min(max(int(np.searchsorted(mixture, 0.5)), 1), len(edges) - 1)
+        slope, tail = 3 * np.tanh(_POSITIONS / 3), np.expm1(-(_POSITIONS**2) / 3)
+        self._mean_separation = _SEPARATION_MEAN + prior.slope_mean * slope + prior.tail_mean * tail
         self._shape_basis = np.vstack(
             [
                 np.full_like(_POSITIONS, _SEPARATION_DEVIATION),
-                prior.slope_deviation * 3 * np.tanh(_POSITIONS / 3),
-                prior.tail_deviation * np.expm1(-(_POSITIONS**2) / 3),
+                prior.slope_deviation * slope,
+                prior.tail_deviation * tail,
                 prior.bump_deviation * build_bumps(_POSITIONS, _BUMP_CENTERS, _BUMP_WIDTH),
             ]
         )
@@ -138,7 +157,7 @@ class _RocFit:
 
     def _compute_probits(self, parameters: Values) -> tuple[Values, Values]:
         shape, (_, offset), steps = np.split(parameters[:-1], [_SHAPE_COUNT, _SHAPE_COUNT + 2])
-        probits = np.sort(_POSITIONS + np.outer([0.5, -0.5], _SEPARATION_MEAN + shape @ self._shape_basis))
+        probits = np.sort(_POSITIONS + np.outer([0.5, -0.5], self._mean_separation + shape @ self._shape_basis))
         positions = np.append(0, np.cumsum(self._steps * np.exp(steps @ self._step_basis)))
         positions += _OFFSET_DEVIATION * offset - positions[self._median_index - 1 : self._median_index + 1].mean()
         return probits, np.array([np.interp(positions, _POSITIONS, row) for row in probits])

@@ -39,7 +39,7 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: 
 
     `fitted_shares` is a smooth fit to the positives' share below each of `edges`.
     """
-    free_shares, variances = _estimate_shares(curves, fitted_shares)
+    free_shares, variances = estimate_shares(curves, fitted_shares)
     shares = np.minimum(free_shares, max_shares := _bound_shares(curves, edges))
     margins = np.minimum(np.sqrt(variances), np.minimum(max_shares - shares, _MAX_NOISE_MARGIN))
     indices = np.arange(len(edges))
@@ -71,7 +71,7 @@ def _bound_shares(curves: NoisyCurves, edges: Values) -> Values:
     return np.where(is_below_jump, np.maximum(bounds, measured_shares), np.inf)
 
 
-def _estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:
+def estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:
     """Return the posterior means, made monotone, and the variances of the positives' shares."""
     measured_weight = 1 / (1 + (curves.share_deviations[1] / _UNINFORMATIVE_DEVIATION) ** 2)
     mixture = measured_weight * make_monotone(curves.shares.mean(axis=0)) + (1 - measured_weight) * fitted_shares

@@ -21,15 +21,16 @@ _FORMAT2_ROW_LENGTH: Final = 2 * (THRESHOLD_COUNT + 3)
 # From -15 to 15, in steps of 0.15 near 0.
 CALIBRATION_THRESHOLDS: Final = 1.5 * np.sinh(np.linspace(-3, 3, THRESHOLD_COUNT))
 # Up to 14, the steps stay near the spread of a rare finding's logits, since a threshold inside a wide step flags nearly
-# every image. The scores of a module that ends in a sigmoid crowd at 0.
+# every image.
 _WIDE_MAGNITUDES: Final = np.concatenate(
     [
-        (0.015, 0.05, 0.18, 0.4, 0.65, 0.95, 1.3, 1.7, 2.15, 2.65, 3.2, 3.8, 4.5, 5.25, 6),
-        (6.8, 7.7, 8.7, 9.8, 11, 12.4, 14, 16.5, 21, 30, 50, 90, 200, 600, 2200),
+        (0.015, 0.18, 0.4, 0.65, 0.95, 1.3, 1.7, 2.15, 2.65, 3.2, 3.8, 4.5, 5.25, 6),
+        (6.8, 7.7, 8.7, 9.8, 11, 12.4, 14, 16.5, 21, 30, 50, 90, 200, 600),
     ]
 )
-# The middle one is above 0, so that logits which tie at 0, as after a ReLU, are at the upper end of their step.
-_WIDE_CALIBRATION_THRESHOLDS: Final = np.concatenate([-_WIDE_MAGNITUDES[::-1], [1e-9], _WIDE_MAGNITUDES])
+# Scores crowd above -1 after a tanh, and above 0 after a sigmoid. Those that tie at 0, as after a ReLU, are at the
+# upper end of their step.
+_WIDE_CALIBRATION_THRESHOLDS: Final = np.sort([*-_WIDE_MAGNITUDES, *_WIDE_MAGNITUDES, -2200, -0.999, 1e-9, 0.001, 0.05])
 
 
 def get_calibration_thresholds(model_format: int) -> NDArray[np.float64]:
