@@ -17,7 +17,7 @@ def export_model(
     ],
     job_reference: JobOption = None,
     best: Annotated[
-        bool, typer.Option("--best", help="The version that did best on validation, which a finished job tests.")
+        bool, typer.Option("--best", help="The version that the noisy validation chose, which a finished job tests.")
     ] = False,
     round_id: Annotated[
         int | None, typer.Option("--round", min=0, max=2**63 - 1, help="The model after this round ID.")

@@ -1,6 +1,7 @@
 """A job's evaluations as a text table and as an SVG plot."""
 
 import math
+import textwrap
 from functools import partial
 from typing import Final
 from xml.etree import ElementTree
@@ -12,6 +13,7 @@ from padsum.learning.report import markup
 
 _MAX_CHANCE_AUC: Final = 0.55  # Random parameters are not independent of the labels.
 _BAR_WIDTH: Final = 30
+_TEXT_WIDTH: Final = 105
 _NO_AUC_MARK: Final = "\N{MULTIPLICATION SIGN}"
 _WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
 _MEAN_COLOR, _LABEL_COLOR, _GRID_COLOR = "#0b5cad", "#b9c7d6", "#e3e3e3"
@@ -52,8 +54,20 @@ def format_history(progress: JobProgress) -> str:
         f"+- is the standard error from noise. An AUC is unavailable if that exceeds {MAX_STANDARD_ERROR}, or if noise",
         "could explain the weight. A mean needs half of the labels. An AUC compares patients of the same hospital,",
         "whose weight grows with the count of its rarer class, up to a limit.",
+        *textwrap.wrap(describe_selection(progress), _TEXT_WIDTH),
     ]
     return "\n".join(lines)
+
+
+def describe_selection(progress: JobProgress) -> str:
+    """Say how much the choice of the best version knows (journal/bugs/best-version-on-small-splits.md)."""
+    if (best := progress.best_evaluation) is None or len(progress.evaluations) < 2 or not progress.job.privacy.enabled:
+        return ""
+    errors = [item.standard_error for item in progress.evaluations if item != best and item.mean_auc is not None]
+    text = "The best version is chosen from noisy sums, and another may have a higher AUC: "
+    if best.mean_auc is None or not errors:
+        return text + "too few evaluations have an AUC to bound the difference."
+    return text + f"the noise can hide a difference of about {2 * math.hypot(best.standard_error, max(errors)):.2g}."
 
 
 def _format_votes(progress: JobProgress) -> list[str]:
@@ -67,6 +81,7 @@ def _format_votes(progress: JobProgress) -> list[str]:
         "",
         "A vote is how many more hospitals prefer the version to the best earlier one than the reverse, with the",
         "standard error from noise. This job measures an AUC only at its end; `padsum report` shows it.",
+        *textwrap.wrap(describe_selection(progress), _TEXT_WIDTH),
     ]
 
 

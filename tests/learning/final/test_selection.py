@@ -3,9 +3,11 @@ import dataclasses
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy import special
 
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import encoding, simulation
+from padsum.learning.curve import format_history
 from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.model import create_model, load_model
 from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
@@ -195,3 +197,29 @@ def test_report_names_the_hospitals_that_a_statistic_round_lacks():
     ]
     assert [item.is_in_test for item in report.hospitals] == [False, True, True, False]
     assert b"without hospital-0, never-connected." in render_page(report)
+
+
+def test_no_rule_can_tell_a_loss_of_0_07_on_small_validation_splits():
+    """Neyman and Pearson's bound, for a rule that knows the exact sums of both a good and a degraded last version."""
+    good, degraded = (
+        evaluate_versions([(30, 0.9), item]).progress.evaluations[-1] for item in ((30, 0.9, 0), (30, 0.83, -5))
+    )
+    (label,) = good.labels
+    # Without the error of the weight, which such a rule knows.
+    auc_deviation = label.standard_error / np.hypot(1, 2 * label.auc - 1)
+    distance = np.hypot(
+        (good.mean_auc - degraded.mean_auc) / auc_deviation,
+        (good.vote_margin - degraded.vote_margin) / good.vote_standard_error,
+    )
+    assert 1.9 < distance < 2.1
+    assert special.ndtr(distance + special.ndtri(0.05)) < 0.66  # The power, if it may reject 5% of good versions.
+
+
+@pytest.mark.parametrize(
+    ("results", "expected"),
+    [([(30, 0.9), (30, 0.83)], "can hide a difference of about 0.14"), ([(30, 0.9), (5, 0.9)], "too few evaluations")],
+)
+def test_history_and_report_say_what_the_choice_of_the_best_version_cannot_know(results, expected):
+    model = evaluate_versions(results)
+    assert expected in " ".join(format_history(model.progress).split())
+    assert expected in render_page(build_job_report(model, Participation(model.progress))).decode()

@@ -10,7 +10,7 @@ import msgspec
 
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
 from padsum.learning.calibration import NEUTRAL_PREVALENCE, OPERATING_POINT_NAMES
-from padsum.learning.curve import build_curve, find_learning_problem, format_history
+from padsum.learning.curve import build_curve, describe_selection, find_learning_problem, format_history
 from padsum.learning.final.federated import compute_federated_metrics, compute_subgroup_metrics
 from padsum.learning.final.metrics import Estimate, LabelMetrics
 from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
@@ -177,6 +177,8 @@ def render_page(report: Report) -> bytes:
             add_element(body, "pre", format_history(progress), style="overflow-x:auto")
         else:
             body.append(build_curve(progress))
+            if text := describe_selection(progress):
+                add_element(body, "p", text)
         if report.feature_statistic:
             add_element(body, "p", f"Features: {report.feature_statistic}.")
     if progress is not None:
