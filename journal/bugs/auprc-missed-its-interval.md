@@ -24,6 +24,26 @@ The priors were chosen with these distributions in view. [A later check](../deci
 
 **Cost.** A report takes about 0.5 s per label instead of 0.25 s, on a loaded machine.
 
-**Open.** Under the noise of 14 labels, Cauchy scores had a coverage of 0.6, and Student's with two degrees of freedom 0.8. The sum then says little about the tails.
+## Heavy tails under strong noise
+
+The sum says little about the tails, so the priors' weights stayed as they were, and the quantiles of their mixture missed for the less likely shape. There are now four priors, among them one for heavy tails and one
+for subtle positives. The interval is the union of the plain intervals of all with a weight above 0.05, so the longer side no longer counts for both.
+
+Cells have the coverage and the mean width, from seeds that played no part in the choice. The second row's distribution played none either.
+
+| Scores; noise and prevalence | Reports | Before | Now |
+|---|---|---|---|
+| Cauchy; 14 labels, 0.5 | 24 | 0.71, 0.23 | 0.96, 0.24 |
+| Cauchy, twice as far apart; the same | 24 | 0.46, 0.17 | 0.96, 0.21 |
+| 12 distributions; the same | 288 | 0.92, 0.19 | 0.98, 0.20 |
+| 12 distributions; one label, 0.2 | 120 | 0.92, 0.19 | 0.97, 0.21 |
+| 12 distributions; 14 labels, 0.1 | 120 | 0.80 of 10 shown | 0.82 of 22 shown |
+
+**What failed.** The mixture of the four priors reached only 0.79 to 0.88 for Cauchy scores. The union of symmetric intervals covered, but was a fifth wider.
+
+**Cost.** A label takes 0.74 s instead of 0.49 s.
+
+**Open.** The last row. In 360 further reports, 0.98 of all intervals held, but only 46 were narrow enough to be shown, and 0.91 of those held. The misses were too high, for scores after a ReLU or a sigmoid.
+The likely cause is that an AUC which noise has raised gives a narrow interval. Symmetric intervals, or showing only those that would be narrow if symmetric, kept the same four misses among 11 shown.
 
 **Tests.** `tests/learning/final/test_precision.py`.

@@ -69,9 +69,15 @@ It was at most 0.003 worse than the latest, and each group's mean was at most 0.
 
 All rows but the last compare the sums directly, also where an AUC is undefined, and treat the first version as the best. So they gain more than the new rule does.
 
-### What remains (open)
+### What remains is a limit
 
 The most powerful test for the last evaluation knows the exact sums of both the good and the degraded version, and weighs the weight, the AUC and the vote by them (Neyman-Pearson). On the X-rays the two are 1.3 deviations of the noise apart with 12 hospitals, and 1.5 with 40.
-If it may reject 16% of good versions, it rejects 61% and 69% of the degraded ones; at 2.3%, it rejects 25% and 33%. So no rule can be reliable there. The new rule's 39% and 46% leave some room, so this is not yet a limit.
+If it may reject 16% of good versions, it rejects 61% and 69% of the degraded ones; at 2.3%, it rejects 25% and 33%. So no rule can be reliable there. The new rule has 39% and 46%.
+A real rule cannot attain the bound, since it knows the good version's AUC only from another noisy sum.
 
-Tests: `test_version_is_rejected_if_its_auc_and_vote_lose_by_one_standard_error`. `test_worse_version_is_rejected_on_small_validation_splits`, whose vote is tied, is still an expected failure.
+The bound holds for every rule, since all earlier sums have the same distribution whether the last version is good or degraded, and the last one is normal with a known deviation. At a distance of d deviations,
+the shares of rejected good versions and of accepted degraded ones add up to at least 2 Phi(-d / 2): 52% and 45% on the X-rays, and 32% for the tests' sums, whose d is 2.0. More patients or a larger epsilon raise d.
+
+So `padsum history` and the report now say that another version may be better than the best one, and by about how much.
+
+Tests: `test_version_is_rejected_if_its_auc_and_vote_lose_by_one_standard_error`. `test_no_rule_can_tell_a_loss_of_0_07_on_small_validation_splits` computes the bound, and the test after it checks the text.

@@ -11,7 +11,7 @@
 
 **Fix.** Wrapped strategies count too, the lookup of `configure_train` on the instance is patched, a later message stands alone, and only numbers that the strategy was given are advanced.
 
-**Open.** A schedule in the server's own loop, in a second `start`, in `aggregate_train` or in a private method of Flower's is not followed. That needs the ServerApp to run on with invented replies,
-so that its checkpoints and evaluations would run at every hospital. It was not tried.
+**Later.** A schedule in the server's own loop, in a second `start` or in `aggregate_train` was still not followed, since the ServerApp had to run on with invented replies.
+It now [does that once, at `job start`](../decisions/flower-schedules.md).
 
 **Tests.** `test_schedule_applies_once_in_each_round` and the two after it.

@@ -9,6 +9,10 @@ A generator with the client's own seed repeats, as it does where Flower imports 
 
 The state of a `random.Random()` does not show whether it had a seed, so the worker records the calls of `seed` during the import.
 
-**What remains.** A fixed NumPy seed of 96 bits or more counts as none. A `torch.Generator` always counts as seeded: its default seed is a constant, and a call of its `seed()` leaves no trace.
+That took a copy of a seeded one for unseeded, which an independent test of the clients, by a model, found. `setstate` is now recorded too.
 
-**Tests.** `test_only_seeded_generators_of_the_import_repeat_their_numbers` and `test_only_seeded_python_generators_of_the_import_repeat_their_numbers`.
+A `torch.Generator` is reseeded if it has the default seed, or one of 48 bits or more, as from its `seed()`. The garbage collector does not track it, so the search follows the references of tracked objects.
+
+**What remains.** A fixed NumPy seed of 96 bits or more counts as none, and so does a fixed PyTorch seed of 48 bits or more. Where the import is repeated for each call, a `torch.Generator` with the default seed repeats, as it does under Flower then.
+
+**Tests.** `test_only_seeded_generators_of_the_import_repeat_their_numbers` and `test_only_seeded_python_generators_of_the_import_repeat_their_numbers`, and the two after them.

@@ -22,6 +22,8 @@ Other seeds gave 1.00, 1.00, 0.96, 0.97 and 0.87 in the last column. The shifted
 
 **Cost.** The intervals are wider, so more points are left out: of 48 simulated training jobs, 28 showed five, against 44.
 
-**Open.** The last row: a miss reaches 0.09. The likely cause is that the prior smooths the plateau of that ROC curve. No wider prior was tried, since it would change the AUPRC too.
+**The last row,** where a miss reached 0.09, needed a slope of the classes' separation that was about four deviations of its prior. It now has [a prior of its own](auprc-missed-its-interval.md#heavy-tails-under-strong-noise).
+In 24 reports from new seeds, its coverage rose from 0.92 to 0.99, and that of 12 distributions from 0.98 to 0.99, at a mean width of 0.17 instead of 0.16.
+Plain quantiles first missed every true share of exactly 1, so each limit allows for one more patient.
 
-**Tests.** `tests/learning/final/test_reliability.py`, with an expected failure for the open case.
+**Tests.** `tests/learning/final/test_reliability.py`.

@@ -15,7 +15,7 @@ the message's configuration, such as `lr`, and `pyproject.toml` holds `run_confi
 | **Run the `ServerApp` on a grid that stops it at its first message** | Covers both. `evaluate_fn` is dropped, since it precedes that message and reads the server's data |
 | Sign the whole message | Hospitals would not run the server's code, but the job would have to carry the local arrays and arbitrary records |
 
-At first, only the first round's configuration was known; [a later fix](../bugs/flower-round-number-stayed-one.md) asks the strategy for each round's. The server's first lines run before each call, with their side effects.
+At first, only the first round's configuration was known; [a later fix](../bugs/flower-round-number-stayed-one.md) asks the strategy for each round's, and [another](flower-schedules.md) follows the rest of the server. The server's first lines run before each call, with their side effects.
 Two names outside of Flower's public interface are used: `TaskIdentity`, without which 1.47 creates no instruction, and `_registered_funcs`, so that `job start` can refuse an app without a train function.
 CI runs the tests on 1.20 too, except the one with `FedAvg`, which that version lacks in this form.
 
