@@ -11,6 +11,7 @@ from padsum.coordinator.requests import GetRounds, SetJobStatus
 from padsum.protocol.log import JobChanged, RosterChanged, RoundSaved
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.signing import Signer
+from padsum.replication.machine.recovery import MAX_IDS_PER_S
 from padsum.transport.rpc import NotLeaderError
 from tests.simulation.federation import Simulation
 from tests.simulation.machines import AUTHORITY_KEY
@@ -18,7 +19,6 @@ from tests.simulation.old_disks import OldDisks
 from tests.simulation.retention import has_intact_blob, list_work
 from tests.simulation.test_outcomes import change_job
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.latest_job import get_job_state
 from tests.support.recovery import build_permit
 
@@ -357,15 +357,7 @@ def test_advice_works_if_the_only_newest_log_has_a_damaged_segment(has_copy):
     assert disks.recovery_count == (not has_copy)
 
 
-@pytest.mark.parametrize(
-    "has_correct_permit",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the jump has no random part")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_correct_permit", [True, False])
 def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeypatch, has_correct_permit):
     """No disk or hospital remembers the first recovery, so only the operator's clock can order the two."""
 
@@ -389,8 +381,7 @@ def test_recovery_exceeds_a_forgotten_one_unless_all_clocks_have_stopped(monkeyp
     monkeypatch.setattr("tests.simulation.staged_faults.build_permit", build_dated_permit)
     OldDisks(simulation).run(run_faults)
     assert round_ids[1] > round_ids[0] or not has_correct_permit
-    with mark_known_issue():
-        assert round_ids[1] != round_ids[0]
+    assert abs(round_ids[1] - round_ids[0]) > (3600 if has_correct_permit else 365 * 86_400) * MAX_IDS_PER_S
 
 
 def test_unconfirmed_round_without_an_intact_aggregate_is_not_committed():

@@ -380,7 +380,8 @@ class RoundReplica(Replica[Entry, LogState]):
     async def _collect_evidence(self, since: float) -> Evidence:
         evidence = await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
         later_counts = self.get_roster().coordinator_counts[max(len(self._get_committed_counts()) - 1, 0) :]
-        return replace(evidence, max_roster_count=max(later_counts, default=0))
+        random_number = int(self._environment.create_token(), 16)
+        return replace(evidence, max_roster_count=max(later_counts, default=0), random_number=random_number)
 
     def _get_conflict(self) -> str | None:
         return self._get_veto() or self.model_problem

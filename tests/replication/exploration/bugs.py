@@ -105,7 +105,9 @@ REPLICA_BUGS = {
         f"{ORDERING}.is_loss_accepted": lambda _, recovery, entry: entry.term < recovery.term
     },
     "restarted_replicas_ignore_the_time": {"replication.machine.replica._find_recovery_counts": return_constant((3,))},
-    "recovery_counts_from_its_own_log": {"replication.machine.proposer.skip_numbers": _count_from_log},
+    "recovery_counts_from_its_own_log": {
+        f"replication.machine.proposer.{name}": _count_from_log for name in ("skip_numbers", "skip_ids")
+    },
     "unconfirmed_entry_needs_no_blob": {"replication.machine.proposer._build_generation": _skip_blob_check},
     "witnesses_approve_a_log": {
         f"replication.machine.{module}.decide_recovery": _let_witnesses_approve for module in ("replica", "proposer")

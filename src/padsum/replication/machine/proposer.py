@@ -18,6 +18,7 @@ from padsum.replication.machine.recovery import (
     find_force_problem,
     has_complete_log,
     list_known_entries,
+    skip_ids,
     skip_numbers,
 )
 from padsum.replication.messages import ForcePermit, Generation, Incarnation, Proposal, RecoveryBasis, Report
@@ -113,7 +114,7 @@ def _build_generation(
     if basis == "forced":
         known = list_known_entries(fenced)
         base_term = skip_numbers(max(base_term, *(entry.term for entry in known)), fenced, evidence)
-        id_floor = skip_numbers(max(entry.max_id for entry in known), fenced, evidence)
+        id_floor = skip_ids(max(entry.max_id for entry in known), fenced, evidence)
         min_wall_time = max(evidence.wall_time, *(entry.wall_time for entry in known))
     members = [report for report in fenced if report.local.is_writable]
     # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.

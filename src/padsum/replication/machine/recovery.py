@@ -15,10 +15,14 @@ from padsum.replication.machine.quorum import Quorum, get_majority
 from padsum.replication.messages import EntrySummary, ForcePermit, LocalState, RecoveryBasis, Report
 from padsum.replication.records import get_segment_name
 
-# A forced recovery raises the application's IDs, the terms and the generation numbers to RECOVERY_JUMP, plus
-# MAX_IDS_PER_S per second since the log's first entry. None of them grows that fast otherwise.
+# A forced recovery raises the terms and the generation numbers to RECOVERY_JUMP, plus MAX_IDS_PER_S per second since
+# the log's first entry. Neither they nor the application's IDs grow that fast otherwise.
 RECOVERY_JUMP = 100_000
 MAX_IDS_PER_S = 100
+# The application's IDs skip far more than they can use, so that a wrong clock hardly hits a used range. They stay exact
+# as doubles, in metrics and in a browser, for 68 years, less 24 days on average per draw from UNORDERED_ID_COUNT.
+SKIPPED_IDS_PER_S = 2**22
+UNORDERED_ID_COUNT = 2**44
 MAX_REPLICA_COUNT = 5
 FORCE_HINT = "`padsum recover` continues without that, and may lose the latest saved rounds"
 
@@ -39,6 +43,8 @@ class Evidence(Struct, frozen=True):
     has_quorum: bool = False
     # The highest number of replicas in the log's roster or a later one. Witnesses send theirs before their entries.
     max_roster_count: int = 0
+    # Uniform in 0..2**64 - 1, and new in each collection.
+    random_number: int = 0
 
 
 class RecoveryWait(Struct, frozen=True):
@@ -80,18 +86,33 @@ def list_known_entries(reports: Sequence[Report]) -> list[EntrySummary]:
     ]
 
 
-def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence) -> int:
+def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence, rate: int = MAX_IDS_PER_S) -> int:
     """Return a number above `max_number`, and above those that only absent or lost disks know.
 
     It depends on the time alone, so a recovery exceeds even a forgotten one. If the known entries contradict the
     clock, either may be wrong, so it is the higher of that and a count from `max_number`.
     """
-    times = [entry.wall_time for entry in list_known_entries(reports) if entry.wall_time]
-    age_s = evidence.wall_time - max(times, default=evidence.wall_time)
-    bound = max_number + int(MAX_IDS_PER_S * max(age_s, 0.0))
-    number = RECOVERY_JUMP + int(MAX_IDS_PER_S * max(evidence.wall_time - evidence.start_time, 0.0))
+    age_s = _compute_age(reports, evidence)
+    bound = max_number + int(rate * max(age_s, 0.0))
+    number = RECOVERY_JUMP + int(rate * max(evidence.wall_time - evidence.start_time, 0.0))
     is_consistent = age_s >= 0 and number > bound and not evidence.wall_time < evidence.start_time < math.inf
     return number if is_consistent else max(number, bound + RECOVERY_JUMP)
+
+
+def skip_ids(max_id: int, reports: Sequence[Report], evidence: Evidence) -> int:
+    """Like `skip_numbers`, with a random part, since two recoveries can have the same disks and the same time.
+
+    That part is worth one second, which keeps them in order, unless the time has no effect on the result.
+    """
+    number = skip_numbers(max_id, reports, evidence, SKIPPED_IDS_PER_S)
+    is_unordered = _compute_age(reports, evidence) <= 0 and number <= max_id + RECOVERY_JUMP
+    return number + evidence.random_number % (UNORDERED_ID_COUNT if is_unordered else SKIPPED_IDS_PER_S)
+
+
+def _compute_age(reports: Sequence[Report], evidence: Evidence) -> float:
+    """Return the seconds since the latest known entry."""
+    times = [entry.wall_time for entry in list_known_entries(reports) if entry.wall_time]
+    return evidence.wall_time - max(times, default=evidence.wall_time)
 
 
 def list_responsive(reports: Sequence[Report]) -> list[Report]:
