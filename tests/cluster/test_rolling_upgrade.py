@@ -16,6 +16,7 @@ from padsum.launcher.cluster import list_daemon_names
 from padsum.operations.backup_files import BackupLog
 from padsum.protocol.log import RoundClosed
 from tests.support.cluster import RunningCluster, build_federation_table, run_padsum
+from tests.support.refusals import read_unexpected_refusals
 
 NEXT_VERSION = CLUSTER_VERSION + 1
 ADVISORY = {"build": "next", "load": 0.5}
@@ -120,7 +121,7 @@ def test_nodes_upgrade_one_by_one_in_mid_job_and_then_commit_the_cluster_version
         for items in (entries, plans):
             assert items[0].advisory is msgspec.UNSET and items[-1].advisory == ADVISORY
         assert after.abandoned_round_count == before.abandoned_round_count
-        assert not any(b"MessageRefused" in path.read_bytes() for path in cluster.directory.glob("*/audit/*"))
+        assert not read_unexpected_refusals(cluster.directory)
 
         assert "hospital-12 have not reported" in run_next_build(*commit, expected_exit_code=1)
         assert f"The cluster has version {NEXT_VERSION}.\n" in run_next_build(*commit, "--leave-behind")

@@ -10,6 +10,7 @@ from padsum.operations.ports import PortAllocator
 from tests.released.nodes import Nodes, reserve_ports
 from tests.released.recording import FIFTH_COMMIT, Release, record_federation
 from tests.support.cluster import run_padsum
+from tests.support.refusals import read_unexpected_refusals
 from tests.support.waiting import wait_until
 
 HOSPITAL_COUNT = 12
@@ -90,5 +91,5 @@ def test_job_runs_throughout_the_upgrade_and_later_jobs_get_the_new_format(nodes
     jobs = json.loads(run_padsum("job", "list", tmp_path / "backup", "--json").stdout)
     assert [job["number"] for job in jobs] == [1, 2, 3, 4, 5]
     assert all(new > old for new, old in zip(read_lifetime_costs(directory), old_costs, strict=True))
-    assert not any(b"MessageRefused" in path.read_bytes() for path in directory.glob("*/audit/*"))
+    assert not read_unexpected_refusals(directory)
     run_padsum("verify", directory)
