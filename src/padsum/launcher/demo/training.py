@@ -92,7 +92,7 @@ class Training:
                     log_directory = self._cluster.directory / LOG_DIRECTORY_NAME
                     raise PadsumError(f"{failures.format_problem(status.job.job)}. The logs are in {log_directory}")
                 if job := next((job for job in self._jobs if job.status == "stopped"), None):
-                    raise PadsumError(f"an operator has stopped the job {job.name} after {job.round_count} rounds")
+                    raise PadsumError(f"the job {job.name} was stopped after {job.round_count} rounds")
                 if is_done(status, self._jobs):
                     return status
                 reason = describe_wait(status)
