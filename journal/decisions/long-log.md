@@ -83,8 +83,8 @@ The single pass was slower on one cached segment (2.2 against 1.8 ms) and faster
 Whole joins in a cluster showed no difference at that load (11.8 and 14.8 s of CPU time before, 12.6 and 14.1 s with the second row): they took 37 to 45 s, mostly in fsyncs, while the replica also served rounds.
 **Rejected** (`859e1db6`): it ties the copy to MessagePack's byte layout through a regular expression, and no whole join was shown to gain.
 
-**Not fixed: each header repeats the costs of all ended jobs,** 131 KB of that segment after 100 jobs. Compression would only lower the slope. Referring to an earlier header would end
-the segments' independence, on which a start, a repair and this copy rely. The costs have to leave the log's state.
+**Each header repeated the costs of all ended jobs,** 131 KB of that segment after 100 jobs. Compression would only lower the slope. Referring to an earlier header would end
+the segments' independence, on which a start, a repair and this copy rely. The costs have since [left the log's state](../bugs/segments-repeated-all-costs.md).
 
 | Way out | Why it was not taken |
 |---|---|

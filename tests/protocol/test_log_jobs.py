@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.cost_archive import build_archive_entry
 from padsum.protocol import log
 from padsum.protocol.errors import LogError
 from padsum.protocol.roster import Member, sign_roster
@@ -17,6 +18,7 @@ from tests.protocol.test_log import (
     extend_log,
     save_round,
 )
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
 def add_job(job_id, status="running", **summary):
@@ -109,11 +111,24 @@ def test_stops_evict_neither_an_extendable_job_nor_the_highest_version_or_round_
     assert (list(state.jobs), state.last_round_id) == ([JOB_ID, "e0", "e1", "e2", "e3", "e4", "e9"], 3)
 
 
-@pytest.mark.xfail(strict=True, reason="the state keeps the privacy costs of every ended job")
-def test_state_does_not_grow_with_ended_jobs():
-    state, sizes_bytes = apply_bodies(), []
+def measure_state_growth(has_prunes):
+    """Return the ratio of the state's largest size around 600 ended jobs to that around 300."""
+    state, sizes_bytes = queue_large_jobs([], 2), []
     for index in range(600):
         start = add_job(f"{index:016x}")
         state = extend_log(state, start, replace(start, status="stopped", is_new_job=False))
+        state = extend_log(state, *[log.AggregatesPruned(state.index, 0, start.job_id)] * has_prunes)
+        state = extend_log(state, *filter(None, [build_archive_entry(state)]))
         sizes_bytes.append(len(msgspec.msgpack.encode(state)))
-    assert sizes_bytes[599] < 1.05 * sizes_bytes[299]
+    return max(sizes_bytes[-50:]) / max(sizes_bytes[250:300])
+
+
+def test_state_does_not_grow_with_ended_jobs():
+    assert measure_state_growth(has_prunes=False) < 1.05
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the state keeps the index of every job's prune")
+def test_state_does_not_grow_with_pruned_jobs():
+    growth = measure_state_growth(has_prunes=True)
+    with mark_known_issue():
+        assert growth < 1.05

@@ -7,6 +7,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from padsum.coordinator import requests
+from padsum.coordinator.cost_archive import read_archived_costs
 from padsum.coordinator.job_control import JobControl
 from padsum.coordinator.model_loading import ModelLoading
 from padsum.coordinator.models import ModelStore
@@ -88,7 +89,8 @@ class MemoryLog:
 async def run_term(memory_log, is_log_verified=lambda: True, **settings):
     """Yield the JobControl of a new leader of `memory_log`."""
     settings, loading = RoundSettings(**settings), ModelLoading(memory_log, ModelStore(memory_log), float)
-    leader = Leader(1, memory_log.state, {}, {}, POLICY, settings, 0.0)
+    archived_costs = await read_archived_costs(memory_log, memory_log.state)
+    leader = Leader(1, memory_log.state, {}, {}, POLICY, settings, 0.0, archived_costs=archived_costs)
     term = LeaderTerm(leader, memory_log, memory_log, mock.Mock(), settings, "coordinator-0", [], loading.errors)
     archive = mock.AsyncMock(**{"list_jobs.return_value": []})
     control = JobControl(term, archive, POLICY, settings, is_log_verified, lambda: memory_log.witnessed_job_ids)

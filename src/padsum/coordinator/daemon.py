@@ -12,6 +12,7 @@ from typing import Any
 from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.cost_archive import read_archived_costs
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.job_index_copies import FetchJobIndex, serve_job_index
@@ -184,6 +185,7 @@ class Coordinator:
             body = JobChanged("running", model.digest, True, model.job_id, summary, schedule)
             await leadership.commit(body, [model.serialize()])
         await end_interrupted_jobs(leadership, replica.state, self._models, self.operators.archive)
+        archived_costs = await read_archived_costs(replica, replica.state)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         wall_time = self._environment.get_wall_time()
         return Leader(
@@ -197,4 +199,5 @@ class Coordinator:
             period,
             wall_time,
             key_capacity=config.key_capacity,
+            archived_costs=archived_costs,
         )

@@ -3,20 +3,22 @@
 Up to 0.5.0, a site did not record the members of a default cohort, so only the log has them.
 """
 
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 from padsum.coordinator.archive import Archive
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
-from padsum.protocol.costs import JobCosts, PrivacyCosts
+from padsum.protocol.costs import JobCosts
 
 
-async def check_earlier_cohorts(job: JobSpec, roster_ids: Set[int], costs: PrivacyCosts, archive: Archive) -> None:
+async def check_earlier_cohorts(
+    job: JobSpec, roster_ids: Set[int], costs: Mapping[str, JobCosts], archive: Archive
+) -> None:
     """Raise ConfigError if the difference of two sums without noise could be that of only a few hospitals."""
     cohort_ids = job.cohort_ids or roster_ids
     for other in () if job.privacy.enabled else await archive.list_jobs():
-        other_costs = costs.jobs.get(other.job_id or "", JobCosts())
+        other_costs = costs.get(other.job_id or "", JobCosts())
         if other_costs.budget or not other_costs.splits or other.hospital_ids or not other.roster_indexes:
             continue
         other_ids = {key for index in other.roster_indexes for key in (await archive.get_roster(index)).hospital_ids}

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from padsum.coordinator import lost_starts, requests
 from padsum.coordinator.admission import Admission
 from padsum.coordinator.archive import Archive
+from padsum.coordinator.cost_archive import archive_costs
 from padsum.coordinator.earlier_cohorts import check_earlier_cohorts
 from padsum.coordinator.last_models import serve_last_models
 from padsum.coordinator.lost_budgets import log_lost_budgets
@@ -73,6 +74,7 @@ class JobControl:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(log_restrictions(self.term, self._is_log_verified))
             tasks.create_task(log_lost_budgets(self.term, self._is_log_verified))
+            tasks.create_task(archive_costs(self.term, self._is_log_verified))
             tasks.create_task(serve_last_models(self.term, self._archive))
             while True:
                 changes = {job_id: task for job_id, task in changes.items() if not task.done()}
@@ -110,7 +112,7 @@ class JobControl:
         number = (signed_job and signed_job.decode_statement().job_number) or await self.reserve_number()
         model = await attach_statistic(self._archive, model, self.term.leader.jobs)
         try:
-            roster_ids, costs = self.term.leader.sessions.roster.hospital_ids, self.term.leader.state.privacy_costs
+            roster_ids, costs = self.term.leader.sessions.roster.hospital_ids, self.term.leader.all_costs
             await check_earlier_cohorts(model.job, roster_ids, costs, self._archive)
             warnings, notes = await self._admission.check_start(model, request.schedule)
         except ConfigError as error:
@@ -121,8 +123,8 @@ class JobControl:
             return _build_reply(self._choose_first_status(notes), model, warnings, notes)
         summary = await asyncio.to_thread(summarize_job, model, number, model.job.name)
         logged_numbers = {job.number for job in await self._archive.list_jobs()}
-        state = self.term.leader.state
-        if any(model.job_id in job_ids for job_ids in (state.jobs, state.privacy_costs.jobs, self._pending_statuses)):
+        leader = self.term.leader
+        if any(model.job_id in job_ids for job_ids in (leader.state.jobs, leader.all_costs, self._pending_statuses)):
             raise JobStateError(f"job_id={model.job_id} has already been started")
         if number in logged_numbers or number in self._used_numbers:
             raise requests.JobNumberTakenError(f"another job has job_number={number}")

@@ -45,6 +45,14 @@ class RoundCost(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
         )
 
 
+class UpdatedBudget(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """The privacy budget that `padsum job update` has signed in `revision`."""
+
+    revision: Annotated[int, msgspec.Meta(ge=0)]
+    epsilon: Annotated[float, msgspec.Meta(gt=0)]
+    delta: Annotated[float, msgspec.Meta(gt=0, lt=1)]
+
+
 class SplitCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`total_cost` is that of a hospital in every round, and `listed_costs` that of each listed one, by hospital ID.
 
@@ -105,7 +113,7 @@ class JobCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class PrivacyCosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Every job of the log, by job ID."""
+    """By job ID. The log's state has every job that has left the queue and is in no CostsArchived entry."""
 
     jobs: dict[JobId, JobCosts] = {}
 

@@ -160,6 +160,16 @@ class CostsMigrated(BaseBody, frozen=True):
     privacy_costs: PrivacyCosts
 
 
+class CostsArchived(BaseBody, frozen=True):
+    """Takes the final costs of some jobs out of the state. It needs cluster version 2.
+
+    `previous_index` is that of the previous such entry, or 0.
+    """
+
+    privacy_costs: PrivacyCosts
+    previous_index: int
+
+
 class RosterChanged(BaseBody, frozen=True):
     signed_roster: SignedRoster
 
@@ -215,7 +225,8 @@ class JobArchived(BaseBody, frozen=True):
 
 RoundBody = RoundsReserved | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | ReplicasChanged | AggregatesPruned | JobArchived
-Body = RoundBody | JobChanged | JobScheduled | CostsMigrated | RestrictionsChanged | RosterChanged | ReplicationBody
+FederationBody = CostsMigrated | CostsArchived | RestrictionsChanged | RosterChanged
+Body = RoundBody | JobChanged | JobScheduled | FederationBody | ReplicationBody
 
 
 _decode_body = msgspec.msgpack.Decoder(Body).decode
@@ -390,6 +401,8 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     replica_counts: tuple[int, ...] = ()
     # By hospital ID, for the sites that have any.
     restrictions: dict[int, SignedRestrictions] | msgspec.UnsetType = msgspec.UNSET
+    # The latest CostsArchived entry. `privacy_costs` lacks the jobs of that one and of its predecessors.
+    archived_costs_index: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def version(self) -> ModelVersion:

@@ -15,6 +15,7 @@ from padsum.protocol.log import (
     MAX_ENDED_MODEL_BYTES,
     AggregatesPruned,
     Body,
+    CostsArchived,
     CostsMigrated,
     Entry,
     JobArchived,
@@ -39,7 +40,7 @@ from padsum.protocol.roster import Roster
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 MAX_JOB_IMPORT_COUNT = 16
-# Before this cluster version, only a submission evicts ended jobs.
+# Before this cluster version, only a submission evicts ended jobs, and their costs stay in the state.
 EVICTION_CLUSTER_VERSION = 2
 
 
@@ -68,6 +69,8 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
             return _evict_closed_jobs(_apply_schedule(state, entry, body), body.job_id)
         case CostsMigrated(costs):
             return replace(state, privacy_costs=_add_costs(state, costs))
+        case CostsArchived():
+            return _apply_archived_costs(state, entry, body)
         case RosterChanged(signed_roster):
             for job in state.jobs.values():
                 _require_no_round(job, body)
@@ -155,7 +158,7 @@ def _add_job(state: LogState, entry: Entry, body: JobChanged) -> LogState:
 
 def _evict_closed_jobs(state: LogState, changed_id: str) -> LogState:
     """Keep the jobs that can be extended or that a recovery has ended, and those from which `state` derives a value."""
-    if state.signed_roster is None or state.signed_roster.roster.cluster_version < EVICTION_CLUSTER_VERSION:
+    if not _may_evict(state):
         return state
     jobs, costs = state.jobs, state.privacy_costs.jobs
     evicted_ids = {key for key in _select_evicted_ids(state) if key in costs and costs[key].state == "closed"}
@@ -168,6 +171,29 @@ def _evict_closed_jobs(state: LogState, changed_id: str) -> LogState:
         max(reversed(jobs), key=lambda job_id: jobs[job_id].last_round_id),
     }
     return replace(state, jobs={job_id: job for job_id, job in jobs.items() if job_id not in evicted_ids})
+
+
+def _may_evict(state: LogState) -> bool:
+    return state.signed_roster is not None and state.signed_roster.roster.cluster_version >= EVICTION_CLUSTER_VERSION
+
+
+def list_archivable_ids(state: LogState) -> list[str]:
+    """Return the jobs whose costs no entry can change, the oldest first.
+
+    The last job stays, because a state without any costs is one of a release up to 0.4.0.
+    """
+    costs = list(state.privacy_costs.jobs.items())[:-1] if _may_evict(state) else []
+    return [job_id for job_id, item in costs if item.state == "closed" and job_id not in state.jobs]
+
+
+def _apply_archived_costs(state: LogState, entry: Entry, body: CostsArchived) -> LogState:
+    if body.previous_index != (last_index := state.archived_costs_index or 0):
+        raise LogError(f"previous_index={body.previous_index} differs from archived_costs_index={last_index}")
+    jobs, archived, archivable_ids = state.privacy_costs.jobs, body.privacy_costs.jobs, set(list_archivable_ids(state))
+    if wrong_ids := [key for key, item in archived.items() if key not in archivable_ids or item != jobs[key]]:
+        raise LogError(f"the archived costs of job_ids={wrong_ids} are not the final ones in the log")
+    costs = PrivacyCosts({job_id: item for job_id, item in jobs.items() if job_id not in archived})
+    return replace(state, privacy_costs=costs, archived_costs_index=entry.index)
 
 
 def _select_evicted_ids(state: LogState) -> list[str]:

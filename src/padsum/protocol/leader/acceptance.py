@@ -103,7 +103,9 @@ class Acceptor:
             active_round_ids=self._select_active_ids(session, state),
             heartbeat_interval_s=sessions.heartbeat_interval_s,
             planned_draws=self._shared.stock.buffers.planned_draws[hospital_id],
-            job_costs=self._select_costs(session, state, state.privacy_costs.jobs if has_all_costs else job_ids),
+            job_costs=self._select_costs(
+                session, state, self._shared.get_all_costs(state) if has_all_costs else job_ids
+            ),
             has_all_costs=has_all_costs,
             restrictions=sessions.restrictions.get(hospital_id, state.get_restrictions(hospital_id)) or UNSET,
         )
@@ -135,7 +137,8 @@ class Acceptor:
             return []
         request = session.requests.pop(job_id)
         if job_id not in self._jobs:
-            if (costs := state.privacy_costs.jobs.get(job_id)) and costs.select_site_costs(session.site_ids).listed_ids:
+            costs = self._shared.get_all_costs(state).get(job_id)
+            if costs and costs.select_site_costs(session.site_ids).listed_ids:
                 self._sessions.archive_requests[session.hospital_id, job_id] = session, request
                 return []
             return [Send([session.hospital_id], JobRemoved(job_id), job_id)]
@@ -193,11 +196,11 @@ class Acceptor:
 
     def _hash_costs(self, state: LogState) -> bytes:
         if self._hashed_costs is None or self._hashed_costs[0] is not state.privacy_costs:
-            self._hashed_costs = state.privacy_costs, compute_costs_digest(state.privacy_costs.jobs)
+            self._hashed_costs = state.privacy_costs, compute_costs_digest(self._shared.get_all_costs(state))
         return self._hashed_costs[1]
 
     def _select_costs(self, session: Session, state: LogState, job_ids: Iterable[str]) -> dict[str, SiteCosts]:
-        logged, site_ids = state.privacy_costs.jobs, session.site_ids
+        logged, site_ids = self._shared.get_all_costs(state), session.site_ids
         job_costs = {job_id: logged[job_id].select_site_costs(site_ids) for job_id in job_ids if job_id in logged}
         for round_ in self._shared.rounds.values():
             # The upload of an earlier process can still be listed after this message.
