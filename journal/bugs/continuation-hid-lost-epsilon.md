@@ -10,6 +10,11 @@
 
 That still started the job at 8. So `job update` now records the revision and its privacy settings in the operator's bundle. The continuation names a lost revision, and keeps the lower epsilon and delta.
 
-**What remains.** Another operator's bundle, or one from before the update, lacks that record. A hospital reports only its highest budget, and only in a session that follows the recovery, which must also work while all are offline.
+**Another bundle.** That record is missing in another operator's bundle, and in one from before the update. A hospital reported only its highest budget.
+Its ledger now also keeps the revision, epsilon and delta of the latest signed update, and it reports them for the jobs that a recovery has ended. `recover` waits up to 10 s for all of the job's hospitals,
+and takes the lowest values of any later revision. The reports are unsigned, but a false one can only lower the printed budget. The highest revision does not decide, since one hospital could then hide the others' reports.
+The field is not in a data set's copy of the ledger, which 0.5.0 must read.
 
-**Test.** `test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it` in `tests/cluster/test_spent_budget.py`, and `tests/operations/test_update_records.py`.
+If no hospital that knows the update is connected, no reachable node has it. The text then counts the silent hospitals, and `job resume` prints the commands again. Hospitals of 0.5.0 report nothing.
+
+**Test.** `test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it` and the test after it in `tests/cluster/test_spent_budget.py`, and `tests/operations/test_update_records.py`.

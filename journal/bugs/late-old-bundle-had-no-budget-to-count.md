@@ -10,7 +10,6 @@
 
 A started job already has costs, so [the leader raises its budget afterwards](recovery-left-budgets-out-of-the-log.md).
 
-**What remains.** Such a site counts nothing for a job without any model or round, and it does not learn that a job had no privacy. `test_old_ledger_counts_a_discarded_job_without_a_logged_round` is an expected failure.
-The site's own limit per job would be a bound. But a site cannot tell that no signed offer will follow, and a stored budget never falls, so it would also count that limit for smaller jobs.
+For a job without any model or round, the site [counts its own limit](discarded-job-counted-nothing.md).
 
 **Test.** `test_old_ledger_counts_a_lost_job_without_a_round_that_is_no_longer_offered` in `tests/coordinator/test_lost_starts.py`.

@@ -8,6 +8,7 @@ import pytest
 
 from padsum.coordinator.round_log import RoundStore
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
+from padsum.operations.update_records import UPDATES_DIRECTORY_NAME
 from padsum.protocol.log import CostsMigrated
 from tests.support.cluster import run_padsum, start_cluster
 from tests.support.costs import continue_job
@@ -96,6 +97,24 @@ def test_recovery_ends_the_job_at_each_sites_cost_and_a_new_job_continues_it(tmp
         continued = cluster.get_status().job
         assert continued.job_id != ended.job_id and continued.job.privacy.epsilon == 7
         assert read_account(11).spent_cost == own_costs[11]
+
+
+def test_continuation_keeps_the_epsilon_of_a_lost_update_that_only_restarted_hospitals_know(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        directory = cluster.directory
+        cluster.wait_for_rounds()
+        run_padsum("backup", directory, tmp_path / "backup")
+        run_padsum("job", "update", directory, "--set=privacy.epsilon=4")
+        cluster.wait_for_rounds(4)
+        shutil.rmtree(cluster.load_operator_config().data_directory / UPDATES_DIRECTORY_NAME)
+        for name in (hospital_names := [f"hospital-{key}" for key in range(12)]):
+            cluster.nodes[name].kill()
+        cluster.start(hospital_names[:11])
+
+        output = recover_from_backup(cluster, tmp_path / "backup")
+
+        assert "the recovery has lost revision 1, whose epsilon was 4" in output
+        assert "--set=privacy.epsilon=4.0" in output.splitlines()[-1]
 
 
 def test_epsilon_bound_covers_a_lost_update_that_raised_the_budget(tmp_path):

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.evaluation_coverage import run_job
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.requests import JobInfo, ReportedUpdates
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.operations import jobs
@@ -44,6 +44,7 @@ async def test_continuation_of_a_module_takes_its_model_only_if_that_is_trained(
     model = create_model(job, np.ones(50, np.float32), is_warm_start=is_warm_start)
     client = mock.AsyncMock(**{"get_progress.return_value": model.progress, "config.data_directory": tmp_path})
     client.get_roster.return_value.hospital_ids = set()
+    client.call_leader.return_value = ReportedUpdates()
     text = await describe_continuations(client, Path("federation"), [JobInfo(1, 0.0, "job", "01", "stopped", 0, 30)])
     words = shlex.split(text.splitlines()[-1])
     assert ("--initial-model" in words) == is_warm_start

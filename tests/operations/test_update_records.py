@@ -7,12 +7,16 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.requests import JobInfo, ReportedUpdates
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.settings import LearningSettings
 from padsum.operations.continuation import describe_continuations
 from padsum.operations.update_records import record_update
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from padsum.protocol.costs import UpdatedBudget
+from padsum.transport.rpc import RemoteError
+from tests.support.costs import CostLog
 from tests.support.learning import build_job
 
 MODEL = create_model(build_job())
@@ -29,10 +33,21 @@ def update_privacy(directory, **settings):
     return model
 
 
-async def list_privacy_options(directory, model):
+async def describe_continuation(directory, model, replies):
+    """`replies` are the leader's."""
     client = mock.AsyncMock(config=build_config(directory), **{"get_progress.return_value": model.progress})
-    text = await describe_continuations(client, Path("federation"), [JobInfo(1, 0.0, "job", "01", "stopped", 0, 30)])
+    client.call_leader.side_effect = replies
+    client.get_roster.return_value.hospital_ids = set(range(12))
+    return await describe_continuations(client, Path("federation"), [JobInfo(1, 0.0, "job", "01", "stopped", 0, 30)])
+
+
+async def list_privacy_options(directory, model, *replies):
+    text = await describe_continuation(directory, model, replies or [ReportedUpdates()])
     return [word for word in shlex.split(text.splitlines()[-1]) if word.startswith("--set=privacy")]
+
+
+def start_hospital(directory, log):
+    return log.start_session(HospitalBudget(LearningSettings(), directory, 0))
 
 
 async def test_continuation_keeps_a_lowered_budget_and_raises_none(tmp_path):
@@ -41,9 +56,21 @@ async def test_continuation_keeps_a_lowered_budget_and_raises_none(tmp_path):
     assert await list_privacy_options(tmp_path, updated) == []
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the updating operator's bundle has the record")
 async def test_continuation_keeps_a_budget_that_another_operator_has_lowered(tmp_path):
-    update_privacy(tmp_path / "first", epsilon=4.0)
-    options = await list_privacy_options(tmp_path / "second", MODEL)
-    with mark_known_issue():
-        assert options == ["--set=privacy.epsilon=4.0"]
+    updated, log = update_privacy(tmp_path / "first", epsilon=4.0), CostLog()
+    log.costs = log.costs.add_job(MODEL.job_id)
+    hospital = start_hospital(tmp_path, log)
+    hospital.record_update(MODEL.job_id, updated.revision, updated.job.privacy)
+    hospital.ledger.flush()
+    log.force_recovery(log.costs)
+    restarted = start_hospital(tmp_path, log)
+    restarted.record_update(MODEL.job_id, MODEL.revision, MODEL.job.privacy)
+    budgets = {restarted.build_report().updated_budgets[MODEL.job_id], UpdatedBudget(9, 100.0, 1e-3)}
+    replies = ReportedUpdates(silent_count=12), ReportedUpdates(budgets)
+    assert await list_privacy_options(tmp_path / "second", MODEL, *replies) == ["--set=privacy.epsilon=4.0"]
+
+
+@pytest.mark.parametrize("reply", [ReportedUpdates(silent_count=12), RemoteError("malformed request")])
+async def test_continuation_counts_the_hospitals_without_a_report(tmp_path, monkeypatch, reply):
+    monkeypatch.setattr("padsum.operations.continuation.REPORT_TIMEOUT_S", 0.0)
+    assert "12 of its hospitals have not reported" in await describe_continuation(tmp_path, MODEL, [reply])

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 
 from padsum.coordinator.lost_starts import find_reported_budget
+from padsum.coordinator.requests import ReportedUpdates
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel
@@ -26,6 +27,14 @@ async def log_lost_budgets(term: LeaderTerm, is_log_verified: Callable[[], bool]
             except (OSError, PadsumError) as error:
                 logger.warning("cannot log the budgets of job_ids=%s yet: %s", sorted(jobs), error)
         await term.jobs_changed.wait(INTERVAL_S)
+
+
+def collect_reported_updates(leader: Leader, job_id: str) -> ReportedUpdates:
+    reports, job = leader.sessions.budgets, leader.state.get_job(job_id)
+    budgets = {budget for report in reports.values() if (budget := report.updated_budgets.get(job_id))}
+    is_lost = leader.all_costs.get(job_id, JobCosts("lost")).state == "lost"
+    silent_ids = set(filter(job.has_member, leader.sessions.member_ids)) - reports.keys()
+    return ReportedUpdates(budgets, len(silent_ids) * is_lost)
 
 
 def _collect_higher_budgets(leader: Leader) -> dict[str, JobCosts]:

@@ -18,6 +18,7 @@ from padsum.coordinator.backup_time import BackupTime
 from padsum.coordinator.job_control import JobControl
 from padsum.coordinator.job_index_copies import fetch_job_indexes
 from padsum.coordinator.log_summary import predict_outcomes
+from padsum.coordinator.lost_budgets import collect_reported_updates
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.monitoring.earlier_rounds import replay_earlier_rounds
@@ -79,6 +80,7 @@ ReadRequest = (
     | requests.QueryRemainingLog
     | requests.GetLatestRoster
     | requests.ArchiveQuery
+    | requests.GetReportedUpdates
     | maintenance_requests.GetReplicationStatus
     | maintenance_requests.GetLogPosition
     | maintenance_requests.RecordBackup
@@ -330,6 +332,8 @@ class OperatorService:
                     # The request is idempotent, and the revocation of a coordinator ends the term that receives it.
                     raise NotLeaderError(str(error)) from None
                 await self._replica.wait_for_exclusions({item.member_id for item in signed_roster.roster.coordinators})
+            case requests.GetReportedUpdates(job_id):
+                return collect_reported_updates(term.leader, job_id)
             case requests.ReserveJobNumber():
                 return await self.get_job_control(term).reserve_number()
             case requests.StartJob():

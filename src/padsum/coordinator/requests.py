@@ -9,6 +9,7 @@ from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.errors import ConfigError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.signed_job import SignedJob
+from padsum.protocol.costs import UpdatedBudget
 from padsum.protocol.log import Entry, IntervalSeconds, JobSchedule, JobStatus, RoundSaved, Weight
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.messages import Report
@@ -75,6 +76,20 @@ class GetProgress(BaseRequest, frozen=True):
     """Replies with the JobProgress of a job, by default of the latest one."""
 
     job_number: int | None = None
+
+
+class GetReportedUpdates(BaseRequest, frozen=True):
+    """The leader replies with ReportedUpdates. Release 0.5.0 refuses this as malformed."""
+
+    job_id: str
+
+
+class ReportedUpdates(msgspec.Struct, frozen=True):
+    """The latest updates that hospitals have seen of a job which a recovery has ended. No signature covers them."""
+
+    budgets: set[UpdatedBudget] = set()
+    # The members of the job's cohort that have sent no report.
+    silent_count: int = 0
 
 
 class GetRoster(BaseRequest, frozen=True):
@@ -151,7 +166,7 @@ class ChangeRoster(BaseRequest, frozen=True):
 ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
 # The reply is a list of warnings.
 JobChange = UpdateJob | SetJobStatus | ScheduleJob
-LeaderRequest = ArchiveQuery | ReserveJobNumber | StartJob | JobChange | ChangeRoster
+LeaderRequest = ArchiveQuery | GetReportedUpdates | ReserveJobNumber | StartJob | JobChange | ChangeRoster
 
 
 class QueryRemainingLog(BaseRequest, frozen=True):

@@ -241,6 +241,7 @@ class HospitalJobs:
                 if job.signer_name is not None:
                     is_closed = self._job_costs.get(job.job_id, SiteCosts()).state == "closed"
                     self._learning.budget.record_offer(job.job_id, job.revision, is_closed and job.status == "stopped")
+                    self._learning.budget.record_update(job.job_id, job.revision, job.settings.privacy)
             self._learning.set_candidates(
                 (job.number or 0, job.job_id, job.settings) for job in site.jobs.values() if site.may_admit(job)
             )

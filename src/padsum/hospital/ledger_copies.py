@@ -47,7 +47,11 @@ class _CopyWriter:
 
     def store_accounts(self, ledger: PrivacyLedger) -> None:
         with self._lock:
-            if (copy := replace(self.copy, jobs=dict(ledger.accounts))) == self.copy:
+            # A new field would keep 0.5.0 from reading the copy.
+            jobs = {
+                key: replace(item, assumed_budget=None, updated_budget=None) for key, item in ledger.accounts.items()
+            }
+            if (copy := replace(self.copy, jobs=jobs)) == self.copy:
                 return
             try:
                 create_directory(self._directory)
@@ -213,7 +217,9 @@ class _CoveringLedger(PrivacyLedger):
 
 
 def _restore_account(earlier: JobAccount, account: JobAccount) -> JobAccount:
-    return replace(earlier, accepted=account.accepted, restore_count=account.restore_count)
+    return replace(
+        earlier, accepted=account.accepted, restore_count=account.restore_count, updated_budget=account.updated_budget
+    )
 
 
 def list_dataset_directories(config: HospitalConfig) -> dict[str, Path]:

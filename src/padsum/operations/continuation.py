@@ -1,6 +1,7 @@
 """How the work of a job that has ended goes on in a new job, from its last model."""
 
 import json
+import math
 import shlex
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Final, TypeVar
 
 from msgspec.structs import replace
 
-from padsum.config.nodes import OperatorConfig
+from padsum.clock import get_monotonic_time
 from padsum.config.toml import build_table
 from padsum.coordinator.requests import JobEndedError, JobInfo, JobStateError
 from padsum.formatting import format_ids
@@ -19,28 +20,34 @@ from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
 from padsum.operations.results import find_job
-from padsum.operations.update_records import find_lost_update
+from padsum.operations.update_records import collect_lost_updates
 
 Result = TypeVar("Result")
 
 _LOST_UPDATE_NOTE: Final = (
     "The following settings are those in the remaining log. They lack any later `padsum job update`, except for a "
-    "privacy budget that this operator has lowered: add the rest with --set."
+    "lowered privacy budget: add the rest with --set."
 )
+# For the hospitals to start their sessions with the new leader.
+REPORT_TIMEOUT_S: Final = 10.0
 
 
 async def describe_continuations(client: OperatorClient, directory: Path, jobs: Iterable[JobInfo]) -> str:
     """Return the commands for the jobs that a recovery has ended."""
-    texts = list(filter(None, [await _describe_continuation(client, directory, job) for job in jobs]))
+    deadline = get_monotonic_time() + REPORT_TIMEOUT_S
+    texts = list(filter(None, [await _describe_continuation(client, directory, job, deadline) for job in jobs]))
     return "\n".join([_LOST_UPDATE_NOTE, *texts] if texts else [])
 
 
-async def _describe_continuation(client: OperatorClient, directory: Path, job: JobInfo) -> str:
-    """Return the commands that continue `job`, or an empty string if no model of it is known."""
+async def _describe_continuation(client: OperatorClient, directory: Path, job: JobInfo, deadline: float = 0.0) -> str:
+    """Return the commands that continue `job`, or an empty string if no model of it is known.
+
+    The hospitals' reports of lost updates are awaited until `deadline`.
+    """
     if job.planned_round_count is None:
         return ""
     progress = await fetch_remaining_progress(client, job)
-    note, options = _describe_new_job(client.config, progress)
+    note, options = await _describe_new_job(client, job, progress, deadline)
     options += [f"--set=interval_s={job.interval_s!r}"] * (job.interval_s is not None)
     options += [f"--set=weight={job.weight!r}"] * (job.weight != 1)
     if progress is not None and (progress.job.kind == "count" or _is_untrained(progress)):
@@ -69,22 +76,33 @@ def _is_untrained(progress: JobProgress) -> bool:
     return progress.job.has_module and progress.job.kind == "training" and is_new and not progress.training_count
 
 
-def _describe_new_job(config: OperatorConfig, progress: JobProgress | None) -> tuple[str, list[str]]:
-    """Return its description, and the options that keep a budget which a lost update has lowered."""
+async def _describe_new_job(
+    client: OperatorClient, job: JobInfo, progress: JobProgress | None, deadline: float
+) -> tuple[str, list[str]]:
+    """Return its description, and the options that keep a budget which a lost update has lowered.
+
+    The lowest reported value counts, so that no hospital can hide another one's report.
+    """
     text = "as a new job with a new privacy budget"
     if progress is None:
         return text, []
-    privacy, lost_update = progress.job.privacy, find_lost_update(config, progress)
+    privacy = progress.job.privacy
+    lost = await collect_lost_updates(client, progress, deadline if privacy.enabled else 0.0)
     lowered = {
         name: value
         for name in ("epsilon", "delta")
-        if lost_update is not None and (value := getattr(lost_update.privacy, name)) < getattr(privacy, name)
+        if (value := min((getattr(item, name) for item in lost.budgets), default=math.inf)) < getattr(privacy, name)
     }
     text += f" of epsilon {lowered.get('epsilon', privacy.epsilon):g}" * privacy.enabled
     text += f" and the settings of revision {progress.revision}"
-    if lost_update is not None:
-        text += f"; the recovery has lost revision {lost_update.revision}"
-        text += f", whose epsilon was {lost_update.privacy.epsilon:g}" * privacy.enabled
+    if (latest := max(lost.budgets, default=None)) is not None:
+        text += f"; the recovery has lost revision {latest.revision}"
+        text += f", whose epsilon was {latest.epsilon:g}" * privacy.enabled
+    if lost.silent_count and privacy.enabled:
+        text += (
+            f"; {lost.silent_count} of its hospitals have not reported whether they know of a lower budget, and "
+            f"`padsum job resume --job {job.number}` prints these commands again"
+        )
     return text, [f"--set=privacy.{name}={value!r}" for name, value in lowered.items()]
 
 

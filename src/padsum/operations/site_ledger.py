@@ -46,6 +46,6 @@ def confirm_charges(
 
 
 def _format_cost(account: JobAccount, delta: float) -> str:
-    if account.is_unprotected or account.is_logged_unprotected:
+    if account.may_be_unprotected:
         return "an unbounded epsilon"
     return f"epsilon {compute_epsilon(account.spent_cost, delta):.2f}"

@@ -13,7 +13,7 @@ from padsum.compatibility import CLUSTER_VERSION, AdvisoryValues
 from padsum.encoding import encode_to_buffer
 from padsum.errors import ConfigError
 from padsum.masking.policy import Policy
-from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts
+from padsum.protocol.costs import Amount, JobCosts, JobId, SiteCosts, UpdatedBudget
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, JobStatus, ModelVersion, RoundSaved
@@ -341,6 +341,7 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended,
     and of each offered one that has an account at the hospital and no costs in the log. If the hospital knows that one
     only from offers, `offered_revisions` has its highest revision instead, or None after its stop.
+    `updated_budgets` has the latest update that it has seen of any of those jobs. Release 0.5.0 ignores the last two.
     """
 
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
@@ -349,6 +350,7 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     dataset_costs: dict[Text, Annotated[float, msgspec.Meta(ge=0)]] = {}
     lost_budgets: dict[JobId, tuple[Offset, Amount]] = {}
     offered_revisions: dict[JobId, Offset | None] = {}
+    updated_budgets: dict[JobId, UpdatedBudget] = {}
 
     @property
     def highest_cost(self) -> float:

@@ -9,7 +9,7 @@ from padsum.errors import ConfigError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model
-from padsum.learning.privacy.accounting import compute_epsilon
+from padsum.learning.privacy.accounting import calibrate_budget, compute_epsilon
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.settings import LearningSettings
@@ -18,7 +18,6 @@ from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
 from padsum.protocol.weights import choose_weight_limit
 from tests.support.costs import CostLog
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import (
     NO_PRIVACY,
     ConstantTrainer,
@@ -241,13 +240,36 @@ def test_signed_job_bounds_a_lost_job_without_a_logged_round(privacy):
     assert len(budget.ledger.list_unprotected_jobs()) == (not privacy.enabled)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a model or a closed round has a job's budget")
 def test_old_ledger_counts_a_discarded_job_without_a_logged_round():
     lose_job(log := CostLog(), model := log.start_job(JOB))
     ledger = log.start_session(start_process()).ledger
     assert ledger.get_account(model.job_id).state == "uncertain"
-    with mark_known_issue():
-        assert ledger.get_lifetime_cost() >= model.progress.budget
+    assert ledger.get_lifetime_cost() >= model.progress.budget
+
+
+@pytest.mark.parametrize("source", ["offer", "log", "administrator"])
+def test_limit_of_the_site_bounds_a_discarded_job_until_its_budget_is_known(tmp_path, source):
+    lose_job(log := CostLog(), model := log.start_job(replace(JOB, privacy=PrivacySettings(epsilon=1.0))))
+    log.start_session(start_process(tmp_path)).ledger.flush()
+    budget = start_process(tmp_path)
+    assert budget.ledger.get_lifetime_cost() == calibrate_budget(LearningSettings().privacy) > model.progress.budget
+    if source == "offer":
+        log.start_session(budget).bound_lost_job(model.job_id, model.job)
+    elif source == "log":
+        log.costs = PrivacyCosts({model.job_id: replace(log.costs.jobs[model.job_id], budget=model.progress.budget)})
+    else:
+        budget.ledger.update_account(model.job_id, lambda account: account.confirm_charges())
+    log.start_session(budget).ledger.flush()
+    expected_cost = 0 if source == "administrator" else model.progress.budget
+    assert log.start_session(start_process(tmp_path)).ledger.get_lifetime_cost() == expected_cost
+
+
+def test_site_without_a_limit_counts_a_discarded_job_as_unprotected_until_its_budget_is_known():
+    lose_job(log := CostLog(), model := log.start_job(JOB))
+    budget = log.start_session(HospitalBudget(LearningSettings(privacy=NO_PRIVACY), None, 0))
+    assert budget.ledger.list_unprotected_jobs() == [model.job_id]
+    budget.bound_lost_job(model.job_id, model.job)
+    assert not budget.ledger.list_unprotected_jobs()
 
 
 def test_job_goes_on_once_an_old_log_that_lacked_it_is_replaced(tmp_path):

@@ -11,7 +11,7 @@ from padsum.learning.feature_statistic.identity import get_statistic_key
 from padsum.learning.job import PrivacySettings
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.signed_job import Count, JobStatement
-from padsum.protocol.costs import Amount, SiteCosts, Split, get_import_revision
+from padsum.protocol.costs import Amount, SiteCosts, Split, UpdatedBudget, get_import_revision
 from padsum.protocol.releases import RosterCounts
 
 # In the order of a job's life. "open" reserves the whole budget. "uncertain" counts all of it as spent, because a
@@ -64,6 +64,10 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     `selections` are all under which this ledger has admitted the job. With `has_unknown_selection`, a leader has
     reported an upload under another one, which the administrator can drop too. `restore_count` rises whenever the
     ledger learns of a cost that the job's earlier admissions may not have counted.
+
+    `assumed_budget` is that of the site's own limit per job, or 0 if it permits jobs without privacy. It stands in for
+    the budget of an uncertain job of which nothing else is known. `updated_budget` is that of the latest signed update
+    that the site has seen, which a recovery may take from the log. A data set's copy has neither of the two.
     """
 
     state: AccountState = "seen"
@@ -79,6 +83,17 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     selections: dict[SelectionId, PatientSelection] = {}
     has_unknown_selection: bool = False
     restore_count: Count = 0
+    assumed_budget: Amount | None = None
+    updated_budget: UpdatedBudget | None = None
+
+    @property
+    def lacks_settings(self) -> bool:
+        """Whether the job is uncertain, and neither its budget is known, nor that it has none."""
+        return self.state == "uncertain" and not (self.budget or self.is_unprotected or self.is_logged_unprotected)
+
+    @property
+    def may_be_unprotected(self) -> bool:
+        return self.is_unprotected or self.is_logged_unprotected or (self.assumed_budget == 0 and self.lacks_settings)
 
     @property
     def charged_cost(self) -> float:
@@ -87,7 +102,8 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     @property
     def spent_cost(self) -> float:
         """That of the most expensive split, since a new import can give a patient another split in each job."""
-        return max(self.charged_cost, *self.logged_costs.values(), self.budget * (self.state == "uncertain"))
+        budget = self.assumed_budget if self.assumed_budget and self.lacks_settings else self.budget
+        return max(self.charged_cost, *self.logged_costs.values(), budget * (self.state == "uncertain"))
 
     @property
     def committed_cost(self) -> float:
@@ -119,6 +135,11 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             return self
         accepted = replace(self.accepted, revision=max(self.accepted.revision, revision))
         return replace(self, state="closed" if is_stopped else self.state, accepted=accepted)
+
+    def add_update(self, revision: int, privacy: PrivacySettings) -> "JobAccount":
+        if not privacy.enabled or revision <= (self.updated_budget.revision if self.updated_budget else 0):
+            return self
+        return replace(self, updated_budget=UpdatedBudget(revision, privacy.epsilon, privacy.delta))
 
     def add_cohort(self, hospital_ids: Iterable[int]) -> "JobAccount":
         return replace(self, cohort_ids=tuple(sorted({*(self.cohort_ids or ()), *hospital_ids})))
@@ -172,6 +193,11 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
         is_unprotected = self.is_logged_unprotected or not privacy.enabled
         return replace(self, budget=max(self.budget, calibrate_budget(privacy)), is_logged_unprotected=is_unprotected)
 
+    def assume_privacy(self, limit: PrivacySettings) -> "JobAccount":
+        """The site has admitted no job that promises less than `limit`."""
+        is_needed = self.lacks_settings and self.assumed_budget is None
+        return replace(self, assumed_budget=calibrate_budget(limit)) if is_needed else self
+
     def limit_logged_costs(self, signed_budget: float) -> "JobAccount":
         """Charge the logged costs, as far as the job's verified budget permits them."""
         costs = {split: min(cost, signed_budget) for split, cost in self.logged_costs.items()}
@@ -198,6 +224,8 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             self._merge_selections(other),
             self.has_unknown_selection or other.has_unknown_selection,
             max(self.restore_count, other.restore_count),
+            max((item for item in (self.assumed_budget, other.assumed_budget) if item is not None), default=None),
+            max(filter(None, (self.updated_budget, other.updated_budget)), default=None),
         )
 
     def _get_charged_selections(self) -> dict[str, PatientSelection]:

@@ -22,7 +22,7 @@ from padsum.errors import PadsumError
 from padsum.events import AccountClosed, Event, JobAdmitted, UploadCharged
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.cohorts import Membership
-from padsum.learning.job import JobSpec, describe_dataset
+from padsum.learning.job import JobSpec, PrivacySettings, describe_dataset
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.accounts import (
     EVERY_PATIENT_ID,
@@ -134,6 +134,8 @@ class HospitalBudget:
                 has_all_charges |= job_id not in self._first_logged_ids and account.state == "seen" and not is_charged
             changes[job_id] = partial(JobAccount.add_logged_costs, logged=logged, has_all_charges=has_all_charges)
         self.ledger.restore_accounts(changes)
+        # The log names the site in the cohort of these lost jobs, and may lack all their models and rounds.
+        self._assume_limits([key for key, item in logged_jobs.items() if item.costs and not any(item.costs.values())])
         self._record_unknown_cohorts()
         self._started_job_ids.update(key for key, item in logged_jobs.items() if item.budget or item.state != "open")
         self._lost_job_ids = [job_id for job_id, logged in logged_jobs.items() if logged.state == "lost"]
@@ -142,6 +144,12 @@ class HospitalBudget:
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
                 self._jobs[job_id].patients = self._jobs[job_id].selected = None
+
+    def _assume_limits(self, lost_job_ids: Sequence[str] = ()) -> None:
+        """Also bound the uncertain jobs that have come from a data set's copy, which has no assumed budgets."""
+        copied_ids = [key for key, item in self.ledger.accounts.items() if item.lacks_settings and not item.spent_cost]
+        assume_limit = partial(JobAccount.assume_privacy, limit=self._settings.privacy)
+        self.ledger.restore_accounts(dict.fromkeys((*lost_job_ids, *copied_ids), assume_limit))
 
     def bound_lost_job(self, job_id: str, job: JobSpec) -> None:
         """Take the bound of an uncertain account from the signed `job`. The log has none without a private round."""
@@ -154,6 +162,7 @@ class HospitalBudget:
         self.ledger.refresh_copies(dataset_name, frozenset(self._started_job_ids), self.membership)
         if self.ledger.accounts is accounts:
             return False
+        self._assume_limits()
         self._yield_to_foreign_jobs(dataset_name)
         return True
 
@@ -190,6 +199,11 @@ class HospitalBudget:
         """Refuse from now on the revisions before this signed one, or with `is_stopped` all."""
         if revision or is_stopped:
             self.ledger.update_account(job_id, lambda account: account.add_offer(revision, is_stopped))
+
+    def record_update(self, job_id: str, revision: int, privacy: PrivacySettings) -> None:
+        """Keep the budget of a signed revision, for the operator of a recovery that loses it."""
+        if revision:
+            self.ledger.update_account(job_id, lambda account: account.add_update(revision, privacy))
 
     def has_accepted(self, job_id: str, signed_job: SignedJob) -> bool:
         return self.ledger.get_account(job_id).accepted.digest == hashlib.sha256(signed_job.content).hexdigest()
@@ -312,7 +326,12 @@ class HospitalBudget:
             if (account := self.ledger.get_account(job_id)).budget or job_id not in self._lost_job_ids
         }
         remaining_cost, delta = max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta
-        return BudgetReport(remaining_cost, delta, job_number, dataset_costs, lost_budgets, offered_revisions)
+        updates = {
+            job_id: update
+            for job_id in (*self._lost_job_ids, *self._unlogged_job_ids)
+            if (update := self.ledger.get_account(job_id).updated_budget)
+        }
+        return BudgetReport(remaining_cost, delta, job_number, dataset_costs, lost_budgets, offered_revisions, updates)
 
     def find_shortage(self, progress: JobProgress, scope: Scope = EVERY_PATIENT) -> str | None:
         """Return a message unless the budget of `scope` covers the whole job, beside all that the site has admitted."""

@@ -85,7 +85,7 @@ class PrivacyLedger:
         return [key for account in self.accounts.values() for key in account.selections if key]
 
     def list_unprotected_jobs(self) -> list[str]:
-        return [key for key, item in self.accounts.items() if item.is_unprotected or item.is_logged_unprotected]
+        return [key for key, item in self.accounts.items() if item.may_be_unprotected]
 
     def update_account(self, job_id: str, change: Callable[[JobAccount], JobAccount]) -> None:
         """Apply `change` while no other thread changes any account. The next write stores the result."""

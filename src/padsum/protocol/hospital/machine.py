@@ -669,11 +669,13 @@ class Hospital:
     def _report_site(self) -> None:
         report, offered_ids = self._host.build_budget_report(), self.acceptance.job_ids if self.acceptance else ()
         # The ledger may also have the jobs of another federation.
-        lost_budgets = {
-            key: item for key, item in report.lost_budgets.items() if key in self._job_costs or key in offered_ids
-        }
-        offered_revisions = {key: item for key, item in report.offered_revisions.items() if key in offered_ids}
-        report = structs.replace(report, lost_budgets=lost_budgets, offered_revisions=offered_revisions)
+        own_ids = {*self._job_costs, *offered_ids}
+        report = structs.replace(
+            report,
+            lost_budgets={key: item for key, item in report.lost_budgets.items() if key in own_ids},
+            offered_revisions={key: item for key, item in report.offered_revisions.items() if key in offered_ids},
+            updated_budgets={key: item for key, item in report.updated_budgets.items() if key in own_ids},
+        )
         status = SiteStatus(self._host.get_abstention(None), report)
         if self.roster.cluster_version >= RESTRICTIONS_CLUSTER_VERSION and (
             content := self._host.encode_restrictions()
