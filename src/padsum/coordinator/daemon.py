@@ -126,8 +126,11 @@ class Coordinator:
                 if is_link_opening(await connection.peek()):
                     await self.hospitals.serve_aggregator(connection)
             case "coordinator":
+                # The first frame may be a large request, and `serve_requests` must answer a lack of memory for it.
+                connection.framing.accepts_truncated_frames = True
                 # An old disk learns of added coordinators from the roster that they send over a link.
                 if str(peer) != self._config.name and is_link_opening(await connection.peek()):
+                    connection.framing.accepts_truncated_frames = False
                     await self.hospitals.serve_aggregator(connection)
                 else:
                     await self.replica.serve_peer(connection, self.peer_handlers)
