@@ -15,6 +15,7 @@
 | A silent holder must cost the upload, or change the skips | The sender can fix its polynomial with other pads, and compute the value that stands in for the missing one. Nobody else's arithmetic changes |
 | Local random bytes can replace a withheld pad | A lying leader could withhold all implicit pads, and the update would be hidden only by the kernel's generator |
 | The request can name the pad by its reference | That ends with a one-time MAC, whose key another run may have used |
+| The disk and the leader can be asked before the grants | Two ends that are resumed in between could withhold different pads. Asking last costs the upload and the buffer if the session ends during the grants |
 | Only uploaded rows need the second grant | A pad that replaces an implicit one in one run can mask a row in the other |
 
 **Still open.** Both ends of one link, resumed with their disks, under a lying leader. [The proof](../../docs/memory-snapshots.md#the-remaining-case) again shows a trade-off: only a draw from the device

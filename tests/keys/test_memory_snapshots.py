@@ -143,6 +143,21 @@ async def test_link_repeats_no_pad_if_both_ends_are_resumed_with_their_disks_und
         assert repeated_material != material
 
 
+async def test_ends_that_are_resumed_during_the_grants_still_pass_the_disk_check(snapshot, relay):
+    """The two runs could otherwise withhold different pads, and so mask different values with the others."""
+
+    def append_as_other_run(payload):
+        with snapshot.counter_path.open("ab") as file:
+            file.write(b"\n")
+        return payload
+
+    await relay.run_round()
+    await relay.wait_for_stock()
+    intercept_grants(snapshot.client, append_as_other_run)
+    with pytest.raises(InvariantError, match="resumed from a memory snapshot"):
+        await snapshot.client.draw_pads(2, [1], PAD_BYTES, 25, 25)
+
+
 def intercept_grants(client, handle_payload):
     """Replace each grant payload that reaches `client` by the result of `handle_payload`, or drop it for None."""
 

@@ -172,6 +172,7 @@ class KeyClient:
         self._session_count += 1
         if self._fence is not None:
             self._fence.end_session()
+        self._grants.end_session()
         if is_continued:
             self._handle_message_loss()
             return
@@ -241,17 +242,6 @@ class KeyClient:
         peer_ids, session_count = tuple(dict.fromkeys(peer_ids)), self._session_count
         buffered_ids = self._buffered_links.keys() & peer_ids
         pads = await draw_from_sources(key for key in peer_ids if key in buffered_ids)
-        # In a graph, the peers' buffered pads mask the update too, even if this hospital draws none.
-        needs_fence = self._buffered_links and (pads or not buffered_ids)
-        if needs_fence and not await self._confirm_draw(session_count, void_after_s):
-            if not peer_ids:
-                raise PadsumError("the draw counter's write or the leader's echo has failed")
-            for pad in pads.values():
-                pad.destroy()
-            return {}
-        # A failed link keeps its buffer, from which another run may have drawn this round's pad.
-        if len(pads) == len(buffered_ids):
-            self._draws = self._draws.add_round(round_id)
         wait = GrantWait(spare_count, min_timeout_s / 2, DRAW_TIMEOUT_FRACTION * void_after_s)
         if needs_grants := self._needs_grants:
             await self._grants.withhold_ungranted(pads, 0, wait)
@@ -266,6 +256,17 @@ class KeyClient:
             for key in usable_ids[:implicit_count]:
                 if key in pads and pads[key].is_withheld:
                     pads.pop(key).destroy()
+        # In a graph, the peers' buffered pads mask the update too, even if this hospital draws none.
+        needs_fence = self._buffered_links and (pads or not peer_ids)
+        if needs_fence and not await self._confirm_draw(session_count, void_after_s):
+            if not peer_ids:
+                raise PadsumError("the draw counter's write or the leader's echo has failed")
+            for pad in pads.values():
+                pad.destroy()
+            return {}
+        # A failed link keeps its buffer, from which another run may have drawn this round's pad.
+        if buffered_ids <= pads.keys():
+            self._draws = self._draws.add_round(round_id)
         return pads
 
     async def fetch_pads(

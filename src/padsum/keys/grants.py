@@ -101,6 +101,12 @@ class PadGrants:
                 if not exchange.answers.get(peer_id):
                     pad.withhold(references[peer_id])
 
+    def end_session(self) -> None:
+        """Stop waiting. A draw that outlasts its session fails the DrawFence anyway."""
+        for exchange in self._exchanges.values():
+            exchange.answers.update(dict.fromkeys(exchange.pads, False))
+            exchange.changes.notify()
+
     def handle_payload(self, peer_id: int, link: BufferedLink, payload: bytes) -> bytes | None:
         """Return the reply, if there is one. Ignore a malformed or forged `payload`."""
         try:
