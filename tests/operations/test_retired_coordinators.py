@@ -2,10 +2,13 @@
 
 import pytest
 
+from padsum.config.dashboard_tokens import is_valid_token
 from padsum.config.federation import CoordinatorSpec, Federation
+from padsum.config.nodes import DASHBOARD_TOKEN_FILE_NAME, load_operator_config
 from padsum.errors import ConfigError
 from padsum.operations import membership, resizing
 from padsum.operations.authority import load_authority
+from padsum.operations.operator_bundle import update_operator_bundle
 from padsum.operations.provision import provision_federation
 from tests.operations.test_succession import fresh_sessions, run_command
 
@@ -31,3 +34,12 @@ def test_member_list_omits_it(directory):
 def test_replacement_of_its_key_is_refused(directory):
     with pytest.raises(ConfigError, match="'coordinator-3' is not in roster"):
         membership.replace_key(load_authority(directory), "coordinator-3")
+
+
+def test_its_dashboard_token_is_revoked(directory):
+    signed_roster, config = load_authority(directory).read_roster(), load_operator_config(directory)
+    shared_token = (directory / "coordinator-4" / DASHBOARD_TOKEN_FILE_NAME).read_text().strip()
+    update_operator_bundle(config, signed_roster)
+    arguments = shared_token, config.load_authority_certificate(), signed_roster.roster
+    assert not is_valid_token(shared_token, *arguments)
+    assert is_valid_token(config.load_dashboard_token(), *arguments)

@@ -52,7 +52,7 @@ def resize_coordinators(
 ) -> None:
     """At the authority: add coordinators 3 and 4, or retire them, while jobs run. It is safe to repeat."""
     from padsum.config.federation import CoordinatorSpec
-    from padsum.operations import resizing
+    from padsum.operations import membership, resizing
     from padsum.operations.authority import load_authority
     from padsum.operations.rosters import check_clock, require_latest_copy
 
@@ -78,6 +78,8 @@ def resize_coordinators(
         previous = authority.read_roster()
         resizing.retire_coordinators(authority)
         if authority.read_roster() != previous:
+            if notice := membership.describe_token_change(authority, previous.roster, "coordinator-3"):
+                print(notice)
             publish_members(directory)
         print("The federation has 3 coordinators. Any others have revoked keys, and their data/ may be deleted.")
         return

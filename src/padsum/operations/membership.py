@@ -191,7 +191,7 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
         if identity.role == "aggregator" and identity.node_id in roster.aggregator_ids:
             endpoints = (item for item in roster.endpoints if item.name != str(identity))
             changed = replace(changed, endpoints=tuple(endpoints))
-        changed = _revoke_known_token(authority, changed, identity)
+        changed = revoke_known_token(authority, changed, identity)
         if changed != roster:
             if identity.role == "operator":
                 _require_other_operator(authority, identity)
@@ -247,7 +247,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
         if replacement is not None and (unfinished := find_addition(authority, replacement)):
             return unfinished
         is_read_only = authority.read_issued_key(signed_roster, str(identity)).is_read_only
-        roster = _revoke_known_token(authority, revoke_member(authority, previous, identity), identity)
+        roster = revoke_known_token(authority, revoke_member(authority, previous, identity), identity)
         keys = create_unrevoked_keys(roster, request_path)
         if identity.role == "hospital":
             spec = HospitalSpec(name=previous.hospitals_by_id[identity.node_id].name, request=request_path)
@@ -336,7 +336,7 @@ def revoke_member(authority: Authority, roster: Roster, identity: Identity) -> R
     )
 
 
-def _revoke_known_token(authority: Authority, roster: Roster, identity: Identity) -> Roster:
+def revoke_known_token(authority: Authority, roster: Roster, identity: Identity) -> Roster:
     if identity.role not in TOKEN_ROLES:
         return roster
     return revoke_shared_tokens(roster, authority.dashboard_token, *list_shared_tokens(authority.directory.parent))

@@ -25,7 +25,7 @@ from padsum.operations.authority import Authority
 from padsum.operations.bundles import build_node_config, write_bundle
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, describe_problem, find_leader_status
 from padsum.operations.enrolment import read_request
-from padsum.operations.membership import create_unrevoked_keys, describe_key, revoke_member
+from padsum.operations.membership import create_unrevoked_keys, describe_key, revoke_known_token, revoke_member
 from padsum.operations.ports import PortAllocator
 from padsum.operations.transaction import Transaction
 from padsum.protocol.roster import Member, Roster
@@ -113,7 +113,7 @@ def retire_coordinators(authority: Authority) -> None:
         if not (identities := [identity for identity in OPTIONAL_IDENTITIES if str(identity) in member_names]):
             return
         for identity in identities:
-            roster = revoke_member(authority, roster, identity)
+            roster = revoke_known_token(authority, revoke_member(authority, roster, identity), identity)
         authority.sign_next_roster(transaction, roster, removed_names=list(map(str, identities)))
         federation = authority.federation
         federation = replace(federation, coordinator_count=MIN_COUNT, coordinators=federation.coordinators[:MIN_COUNT])
