@@ -1,17 +1,22 @@
+import shutil
 from datetime import timedelta
 
+import pytest
 from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.federation import CoordinatorSpec, Federation, KeyServerSpec
 from padsum.config.nodes import load_coordinator_config
+from padsum.config.trust import install_trust
+from padsum.errors import ConfigError
 from padsum.operations import certificates
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.joining import join_federation
 from padsum.operations.provision import provision_federation
 from padsum.operations.renewal import (
+    check_credentials,
     get_renewed_path,
     install_certificates,
     install_local_renewals,
@@ -19,6 +24,7 @@ from padsum.operations.renewal import (
     renew_certificates,
 )
 from padsum.operations.replacement import move_server
+from padsum.operations.succession import rotate_authority
 from padsum.transport.tls import Identity
 
 
@@ -72,3 +78,25 @@ def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_sett
         assert get_coordinator_addresses(config, roster)[2] == Address("new.example.org", 7500)
         assert config.dashboard_address.port == (7503 if key == 2 else 8403)
         assert config.rounds == replace(expected.rounds, interval_s=60.0)
+
+
+@pytest.mark.parametrize("has_later_move", [False, True])
+def test_join_applies_the_latest_move_after_a_rotation(tmp_path, has_later_move):
+    (site, *_), directory = provision_enrolled_coordinators(tmp_path)
+    config, identity = join_federation(site, directory / "coordinator-0"), Identity("coordinator", "0")
+    moved = move_server(load_authority(directory), identity, Address("new.example.org", 7500))
+    returned_directory = shutil.copytree(moved.bundle_directory, tmp_path / "returned")
+    if has_later_move:
+        move_server(load_authority(directory), identity, Address("later.example.org", 7600))
+    install_trust(config, rotated := rotate_authority(load_authority(directory)).signed_roster)
+    if has_later_move:
+        with pytest.raises(ConfigError, match="older than the installed version"):
+            join_federation(site, returned_directory)
+        return
+
+    paths = [path for item in list_credentials(config) for path in (item.certificate_path, item.authority_path)]
+    contents = [path.read_bytes() for path in paths]
+    for _ in range(2):
+        check_credentials(config := join_federation(site, returned_directory))
+        assert (config.listen_address, config.move_count, config.signed_roster) == (moved.listen_address, 1, rotated)
+        assert [path.read_bytes() for path in paths] == contents

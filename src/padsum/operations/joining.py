@@ -52,7 +52,7 @@ def join_federation(
     """Check the received files, and copy those that a node needs.
 
     A site that has joined before keeps its node.toml, apart from the addresses of a server that has moved.
-    It also keeps its dashboard token, and a later certificate of the same key.
+    It also keeps its dashboard token, a later certificate of the same key, and a later roster that has that move.
     """
     bundle_directory = bundle_directory.absolute()
     received = load_node_config(received_directory, NodeConfig)
@@ -85,7 +85,8 @@ def join_federation(
         for paths in list_credentials(received) if received.roster.authorities else ():
             # The fingerprint covers the roster's authorities, not the received file.
             path = bundle_directory / paths.authority_path.relative_to(received.bundle_directory)
-            transaction.write_file(path, encode_trusted(path.parent.name, received.roster.authorities))
+            if path not in kept_paths:
+                transaction.write_file(path, encode_trusted(path.parent.name, received.roster.authorities))
     if key_directory != bundle_directory:
         shutil.rmtree(key_directory)
     return load_node_config(bundle_directory, NodeConfig)
@@ -134,6 +135,9 @@ def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]
 def _list_kept_paths(current: NodeConfig, received: NodeConfig) -> list[Path]:
     """Return the installed files that the received ones must not replace. A missing or damaged one is replaced."""
     kept_paths = []
+    if received.roster.version < current.roster.version:
+        kept_paths.append(current.bundle_directory / ROSTER_FILE_NAME)
+        kept_paths += [paths.authority_path for paths in list_credentials(current)]
     if isinstance(current, CoordinatorConfig | OperatorConfig):
         with contextlib.suppress(ConfigError):
             current.load_dashboard_token()
@@ -141,7 +145,10 @@ def _list_kept_paths(current: NodeConfig, received: NodeConfig) -> list[Path]:
     for paths, received_paths in zip(list_credentials(current), list_credentials(received), strict=True):
         with contextlib.suppress(ConfigError):
             installed, offered = map(read_certificate, (paths.certificate_path, received_paths.certificate_path))
-            is_later = installed.not_valid_before_utc > offered.not_valid_before_utc
+            is_later = (installed.not_valid_before_utc, len(current.roster.authorities)) > (
+                offered.not_valid_before_utc,
+                len(received.roster.authorities),
+            )
             if is_later and installed.public_key() == offered.public_key():
                 kept_paths.append(paths.certificate_path)
     return kept_paths
@@ -156,13 +163,24 @@ def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory
             f"{received.bundle_directory} is {received.name} of authority {get_authority_fingerprint(received)}"
             + ("; see `padsum authority adopt`" if is_adoptable else "")
         )
-    if received.roster.version < current.roster.version:
+    if received.roster.version < current.roster.version and not _has_latest_move(current, received):
         raise ConfigError(
             f"{received.bundle_directory} has roster version={received.roster.version}, "
             f"older than the installed version={current.roster.version}"
         )
     if isinstance(current, HospitalConfig) and data_directory and data_directory.absolute() != current.learning.data:
         raise ConfigError(f"{current.name} has already joined; set learning.data in its {CONFIG_FILE_NAME}")
+
+
+def _has_latest_move(current: NodeConfig, received: NodeConfig) -> bool:
+    """The old machine stores a rotation's roster in its bundle, which the site then copies to the new one."""
+    endpoint, name = received.roster.find_endpoint(current.name), current.name
+    return (
+        endpoint is not None
+        and endpoint.move_count > 0
+        and endpoint == current.roster.find_endpoint(name)
+        and received.signed_roster.keys_by_name.get(name) == current.signed_roster.keys_by_name.get(name)
+    )
 
 
 def _is_moved(current: NodeConfig, received: NodeConfig) -> bool:
