@@ -1,10 +1,13 @@
 import asyncio
 import hashlib
 import os
+import time
 
 import pytest
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
+from padsum.keys import seen_ids
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 
 
@@ -69,3 +72,24 @@ async def test_opening_writes_nothing(tmp_path):
     assert not directory.exists()
     assert await record.admit_keys(1, build_ids([1])) is True
     assert await open_record(directory).admit_keys(1, build_ids([1])) is False
+
+
+async def test_file_with_a_future_time_is_as_old_as_the_next_one(tmp_path):
+    await open_record(tmp_path).admit_keys(1, build_ids(range(12)))
+    first_path, second_path, _ = sorted(tmp_path.iterdir())
+    os.utime(first_path, (0, time.time() + 86_400))
+    with pytest.raises(SeenKeyIdsFullError):
+        await open_record(tmp_path).admit_keys(1, build_ids([12]))
+    os.utime(second_path, (0, time.time() - 901))
+    assert await open_record(tmp_path).admit_keys(1, build_ids([12])) is True
+
+
+@pytest.mark.parametrize("step_s", [-86_400, 86_400])
+async def test_step_of_the_wall_clock_changes_no_age(tmp_path, monkeypatch, step_s):
+    await (record := open_record(tmp_path)).admit_keys(1, build_ids(range(12)))
+    wall_time, monotonic_time = time.time(), get_monotonic_time()
+    monkeypatch.setattr(time, "time", lambda: wall_time + step_s)
+    with pytest.raises(SeenKeyIdsFullError):
+        await record.admit_keys(1, build_ids([12]))
+    monkeypatch.setattr(seen_ids, "get_monotonic_time", lambda: monotonic_time + 901)
+    assert await record.admit_keys(1, build_ids([12])) is True

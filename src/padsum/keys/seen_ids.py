@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.keys.bloom_filter import BloomFilter
 from padsum.keys.sorted_runs import search_sorted
@@ -45,7 +46,7 @@ class SeenKeyIdsFullError(PadsumError):
 
 @dataclass
 class _Segment:
-    """The sorted fingerprints of one file. `modified_at` is wall time, which alone survives a reboot."""
+    """The sorted fingerprints of one file. `modified_at` is on the clock of `get_monotonic_time`."""
 
     path: Path
     fingerprints: NDArray[np.uint64]
@@ -72,7 +73,7 @@ class SeenKeyIds:
         self._write_task: asyncio.Task[None] | None = None
         self._has_urgent_ids = asyncio.Event()
         remove_temporary_files(directory)
-        self._segments = [_read_segment(path) for path in list_directory(directory, "*.ids")]
+        self._segments = _read_segments(directory)
         # It covers all segments, and `_filtered_count` fingerprints with those of evicted ones.
         self._filter: BloomFilter | None = None
         self._filtered_count = 0
@@ -156,7 +157,7 @@ class SeenKeyIds:
     def _evict_if_full(self) -> None:
         if len(self._segments) < self._max_segment_count:
             return
-        if time.time() - self._segments[0].modified_at < self._retention_s:
+        if get_monotonic_time() - self._segments[0].modified_at < self._retention_s:
             raise SeenKeyIdsFullError(
                 f"more than {self._segment_id_count * self._max_segment_count} key IDs arrived within "
                 f"lifetime_s={self._retention_s}"
@@ -174,7 +175,7 @@ def _compute_fingerprints(peer_id: int, key_ids: bytes) -> NDArray[np.uint64]:
 
 def _write_segment(path: Path, fingerprints: NDArray[np.uint64]) -> _Segment:
     write_durably(path, FILE_HEADER + fingerprints.astype("<u8").tobytes())
-    return _Segment(path, fingerprints, time.time())
+    return _Segment(path, fingerprints, get_monotonic_time())
 
 
 def _extend_segment(segment: _Segment, fingerprints: NDArray[np.uint64]) -> None:
@@ -183,10 +184,20 @@ def _extend_segment(segment: _Segment, fingerprints: NDArray[np.uint64]) -> None
     segment.fingerprints = np.insert(
         segment.fingerprints, segment.fingerprints.searchsorted(fingerprints), fingerprints
     )
-    segment.modified_at = time.time()
+    segment.modified_at = get_monotonic_time()
 
 
-def _read_segment(path: Path) -> _Segment:
+def _read_segments(directory: Path) -> list[_Segment]:
+    """Only wall times survive a reboot. A file that a wrong clock has dated ahead gets the age of the next one."""
+    segments, age_s = [], 0.0
+    for path in reversed(list_directory(directory, "*.ids")):
+        if (own_age_s := time.time() - path.stat().st_mtime) >= 0:
+            age_s = own_age_s
+        segments.append(_read_segment(path, get_monotonic_time() - age_s))
+    return segments[::-1]
+
+
+def _read_segment(path: Path, modified_at: float) -> _Segment:
     data = path.read_bytes()
     header, body = data[: len(FILE_HEADER)], data[len(FILE_HEADER) :]
     if header not in (FILE_HEADER, VERSION_1_HEADER):
@@ -195,4 +206,4 @@ def _read_segment(path: Path) -> _Segment:
     if len(body) < 8 or (len(body) % 8 and header == VERSION_1_HEADER):
         raise PadsumError(f"{path} is damaged: its size of {len(data)} bytes fits no list of fingerprints")
     fingerprints = np.sort(np.frombuffer(body, "<u8", len(body) // 8))
-    return _Segment(path, fingerprints, path.stat().st_mtime, is_appendable=header == FILE_HEADER)
+    return _Segment(path, fingerprints, modified_at, is_appendable=header == FILE_HEADER)
