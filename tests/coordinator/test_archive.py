@@ -19,6 +19,7 @@ from padsum.protocol.log import (
     Entry,
     JobArchived,
     JobChanged,
+    JobSummary,
     LogRecovered,
     RosterChanged,
     RoundAbandoned,
@@ -316,3 +317,15 @@ async def test_concurrent_job_lists_share_reads_and_miss_no_earlier_entry(tmp_pa
     lists = await asyncio.gather(*(archive.list_jobs() for _ in range(100)))
     assert len(await first_list) == 1 and {len(jobs) for jobs in lists} == {2}
     assert log.read_count <= len(log.entries) + 2
+
+
+@pytest.mark.parametrize("is_extended", [False, True])
+async def test_log_shows_whether_a_job_without_any_model_has_finished(tmp_path, is_extended):
+    log = MemoryLog()
+    log.append_entry(JobChanged("running", b"first", True, summary=JobSummary(1, "a")))
+    log.append_entry(RoundSaved(1, (1,), 1, b"", b"", False, job_round_count=1, is_last=True))
+    if is_extended:
+        log.append_entry(JobChanged("running", b"extended", False, summary=JobSummary(1, "a")))
+    log.state.index = len(log.entries)
+    (job,) = await Archive(log, tmp_path).list_jobs()
+    assert (job.is_finished, job.is_unfinished) == (not is_extended, is_extended)

@@ -338,6 +338,7 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
         job = replace(previous, status=body.status, uncounted_index=entry.index, job_id=body.job_id or previous.job_id)
         if body.summary is not None:
             job = replace(job, number=body.summary.number, name=body.summary.name, hospital_ids=body.summary.cohort_ids)
+            job = _set_finished(job, body.summary.is_finished)
         if body.schedule is not None:
             job = replace(job, **asdict(body.schedule))
     elif isinstance(body, RoundSaved):
@@ -350,6 +351,7 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
             last_round_id=body.round_id,
             saved_round_count=previous.saved_round_count + 1,
         )
+        job = _set_finished(job, True) if body.is_last else job
     else:
         return previous
     if isinstance(body, JobChanged) or body.has_checkpoint:
@@ -358,6 +360,13 @@ def _apply_job_entry(previous: JobInfo, entry: Entry, roster_index: int) -> JobI
     if roster_index and roster_index not in earlier_indexes and (isinstance(body, RoundSaved) or not earlier_indexes):
         job = replace(job, roster_indexes=(*earlier_indexes, roster_index))
     return replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
+
+
+def _set_finished(job: JobInfo, is_finished: bool) -> JobInfo:
+    """Only a model has `planned_round_count`, and none may be available."""
+    if job.is_finished == is_finished:
+        return job
+    return replace(job, planned_round_count=job.round_count if is_finished else None)
 
 
 def _read_file(path: Path) -> bytes:
