@@ -5,11 +5,13 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 from msgspec.structs import replace
 
+from padsum.cli.cluster_version import show_cluster_version
 from padsum.compatibility import CLUSTER_VERSION
 from padsum.config.federation import parse_federation
 from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
-from padsum.operations import cluster_version
+from padsum.operations import cluster_version, rosters
+from padsum.operations.provision import provision_federation
 from padsum.protocol.roster import Member, Roster
 
 ROSTER = Roster("test", 1, tuple(Member(key, f"hospital-{key}", bytes(32)) for key in range(14)), (), 14)
@@ -55,3 +57,12 @@ def test_leader_knows_the_current_release_of_a_hospital(monkeypatch):
     monkeypatch.setattr(cluster_version, "find_leader_status", lambda _: SimpleNamespace(coordinator_id=1), False)
     _, versions = asyncio.run(cluster_version.fetch_versions(MagicMock(key_shards=())))
     assert [versions[f"hospital-{key}"] for key in range(4)] == [1, 2, 2, None]
+
+
+def test_commit_without_a_majority_advises_no_option_that_it_lacks(tmp_path, monkeypatch):
+    provision_federation(parse_federation({"hospital_count": 12}, "test federation"), tmp_path)
+    monkeypatch.setattr(cluster_version, "fetch_versions", AsyncMock(return_value=(1, {})))
+    monkeypatch.setattr(rosters, "check_clock", MagicMock())
+    monkeypatch.setattr(rosters, "fetch_rosters", lambda _: [])
+    with pytest.raises(PadsumError, match=r"repeat the command when the cluster is up$"):
+        show_cluster_version(tmp_path, commit=True)

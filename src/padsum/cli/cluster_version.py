@@ -36,7 +36,7 @@ def show_cluster_version(
         print(f"{label}: {format_names(names, len(names), cluster_version.MAX_NAMED_COUNT)}")
     if not commit:
         return
-    authority = open_authority(directory, is_offline=False)
+    authority = open_authority(directory, is_offline=False, has_offline_option=False)
     if (roster := authority.read_roster().roster).cluster_version < CLUSTER_VERSION:
         min_participants = authority.federation.get_policy().min_participants
         cluster_version.check_readiness(versions, min_participants, leaves_hospitals=leaves_hospitals)

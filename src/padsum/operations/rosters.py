@@ -43,7 +43,9 @@ class UnpublishedRosterError(PadsumError):
     """The cluster may lack the authority's latest roster."""
 
 
-def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = True) -> Authority:
+def open_authority(
+    directory: Path, *, is_offline: bool, needs_majority: bool = True, has_offline_option: bool = True
+) -> Authority:
     """Load the authority for an addition or a move. Refuse an outdated copy, which would reuse an ID or a version.
 
     Without `needs_majority`, a copy that too few coordinators can vouch for is accepted unless one contradicts it.
@@ -51,7 +53,7 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
     authority = load_authority(directory)
     if not is_offline:
         check_clock(directory, authority.federation)
-        require_latest_copy(authority, needs_majority=needs_majority)
+        require_latest_copy(authority, needs_majority=needs_majority, has_offline_option=has_offline_option)
     return authority
 
 
