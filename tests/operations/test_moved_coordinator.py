@@ -100,3 +100,14 @@ def test_join_applies_the_latest_move_after_a_rotation(tmp_path, has_later_move)
         check_credentials(config := join_federation(site, returned_directory))
         assert (config.listen_address, config.move_count, config.signed_roster) == (moved.listen_address, 1, rotated)
         assert [path.read_bytes() for path in paths] == contents
+
+
+def test_join_applies_a_move_if_only_the_site_has_the_generated_keys(tmp_path):
+    provision_federation(Federation(hospital_count=12), directory := tmp_path / "federation")
+    site = shutil.copytree(directory / "coordinator-0", tmp_path / "site")
+    for paths in list_credentials(load_coordinator_config(directory / "coordinator-0")):
+        paths.private_key_path.unlink()
+    moved = move_server(load_authority(directory), Identity("coordinator", "0"), Address("127.0.0.8", 7500))
+
+    check_credentials(config := join_federation(site, moved.bundle_directory))
+    assert config.listen_address == moved.listen_address

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.config.nodes import (
@@ -99,11 +100,14 @@ def get_authority_fingerprint(config: NodeConfig, *, is_root: bool = False) -> s
     return compute_fingerprint(config.authority_public_key, config.load_authority_certificate())
 
 
+def _has_key(path: Path, certificate: x509.Certificate) -> bool:
+    return path_exists(path) and read_private_key(path).public_key() == certificate.public_key()
+
+
 def _find_key_directory(bundle_directory: Path, received: NodeConfig) -> Path:
-    public_key = read_certificate(received.credentials.certificate_path).public_key()
+    certificate = read_certificate(received.credentials.certificate_path)
     for directory in (bundle_directory, bundle_directory / PENDING_DIRECTORY_NAME):
-        path = get_credentials(directory / TLS_DIRECTORY_NAME).private_key_path
-        if path_exists(path) and read_private_key(path).public_key() == public_key:
+        if _has_key(get_credentials(directory / TLS_DIRECTORY_NAME).private_key_path, certificate):
             return directory
     raise ConfigError(
         f"{received.bundle_directory} certifies no key in {bundle_directory}: "
@@ -113,10 +117,14 @@ def _find_key_directory(bundle_directory: Path, received: NodeConfig) -> Path:
 
 def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]:
     """Return the source of each file of the complete bundle, by the path that it would have in `received`."""
-    private_key_path = get_credentials(key_directory / TLS_DIRECTORY_NAME).private_key_path
     copied_paths, sources = [received.bundle_directory / ROSTER_FILE_NAME], {}
     for paths in list_credentials(received):
         certificate = read_certificate(paths.certificate_path)
+        # A request has one key for both certificates. `padsum init` generates another one for etcd.
+        private_key_path = key_directory / paths.private_key_path.relative_to(received.bundle_directory)
+        tls_key_path = get_credentials(key_directory / TLS_DIRECTORY_NAME).private_key_path
+        if _has_key(tls_key_path, certificate) or not path_exists(private_key_path):
+            private_key_path = tls_key_path
         check_certificate(
             certificate, paths.certificate_path, replace(paths, private_key_path=private_key_path), received
         )
