@@ -1,5 +1,6 @@
 """`padsum backup`, `restore`, `prune`, `restart`, `handover` and `recover`."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -163,7 +164,11 @@ def _accept_log(directory: Path, statuses: "ReplicaStatuses", is_confirmed: bool
         )
     if not is_confirmed:
         typer.confirm("Continue from this log?", abort=True)
-    call_coordinators(directory, lambda client: client.call_leader(AcceptLog(leader.generation), type(None)))
+    request = AcceptLog(leader.generation)
+    call_coordinators(directory, lambda client: client.call_leader(request, type(None)))
+    if leader.enrolment_wait:
+        with contextlib.suppress(PadsumError):
+            call_coordinators(directory, lambda client: client.call_all(request, type(None)))
     print("The log is accepted, and the jobs go on.")
 
 

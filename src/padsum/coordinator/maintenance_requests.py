@@ -73,7 +73,10 @@ class ForceRecovery(Request, frozen=True):
 
 
 class AcceptLog(Request, frozen=True):
-    """For the leader: take the unverified log of `generation` for the current one. A hospital can still veto it."""
+    """For the leader: take the unverified log of `generation` for the current one. A hospital can still veto it.
+
+    It also ends the wait after an enrolment. A follower records that, and then refuses the request.
+    """
 
     generation: int
 

@@ -260,10 +260,12 @@ class RoundReplica(Replica[Entry, LogState]):
         return reason if reason and any(job.is_running for job in self.state.jobs.values()) else None
 
     async def _accept_log(self, generation: int) -> None:
+        if generation == self._machine.view.own.generation_number:
+            # A follower can become the leader before the next round.
+            self._enrolments.accept_roster()
         await self.get_round_leadership().confirm()
         if generation != self._machine.view.own.generation_number:
             raise ReplicationError(f"the coordinators have left generation={generation}; run the command again")
-        self._enrolments.accept_roster()
         if self.get_unverified_reason():
             logger.warning("an operator has accepted the unverified log of generation=%d", generation)
             self._staleness.accept_log()
