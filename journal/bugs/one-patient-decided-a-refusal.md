@@ -33,10 +33,7 @@ Refusing every unconfirmed import of 0.5.0 in new jobs would close it, and would
 so one patient with a second finding changed those rows. The import now stores each row's value for an absent label, `absent_labels`, after the policy, the map and the vote. That costs one byte per image.
 `test_finding_of_one_patient_changes_no_row_that_has_every_label` shows it.
 
-**What remains.**
-
-- If IDs do not decide the splits, one removed patient decides whether the new patients of the other splits are read. That changes noisy sums, and no longer a refusal. Never reading new patients in a running job would end it.
-  With such IDs, one moved patient decides the same. `test_one_removed_patient_does_not_decide_whether_new_patients_are_read` is an expected failure.
+One removed patient also [decided whether new patients were read](removed-patient-decided-new-patients.md).
 
 **Tests.** `tests/datasets/test_label_alignment.py`, `tests/learning/privacy/test_patients.py`, `test_finding_of_one_patient_decides_no_refusal_of_a_training_job`, `test_value_of_one_image_decides_no_refusal_of_subgroups`,
 and the planted bug `moved_patients_are_read` in `tests/simulation/test_site_records.py`.

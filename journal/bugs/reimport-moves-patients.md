@@ -21,7 +21,7 @@ That went too far, as an independent check of the spent epsilon, by a model, sho
 Equal fractions now count only if every image has an ID and most known rows remain. The same check lost the record with the disk. Comparing the import's time with the job's start helped only in part, and a merge was
 lost with the ledger, so [the log now names the imports](costs-lost-with-a-ledger.md). It names none for the rounds of an earlier release, so a site that those list refuses a data set that this release has imported.
 
-The job now [leaves such patients out](one-patient-decided-a-refusal.md) instead of being refused.
+The job now [leaves such patients out](one-patient-decided-a-refusal.md) instead of being refused, and [the splits' costs decide about new patients](removed-patient-decided-new-patients.md).
 
 **Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts a data set of an earlier release. A few patients whose IDs and images all change count as new ones:
 nothing tells them from new patients, and a refusal of every import that both removes and adds patients would exclude a site for one withdrawn consent.

@@ -12,8 +12,8 @@ BUGS = {
         "exceeds the budget|the ledger undercounts",
         "damaged_patient_record",
         {
-            "learning.privacy.patients.PatientRecord.__init__": lambda initialize, record, path, dataset, _: initialize(
-                record, path, dataset
+            "learning.privacy.patients.PatientRecord.__init__": lambda initialize, *arguments: initialize(
+                *arguments[:-1]
             ),
             "learning.privacy.accounts.JobAccount.charge_all_splits": lambda _, account: account,
         },

@@ -110,18 +110,23 @@ def compute_result(
     except PredictionUnsupportedError:
         return LocalResult(_create_zeros(model))
     except Exception as error:
-        if not model.job.privacy.enabled:
-            raise
-        logger.error(
-            "the %s computation failed, so this hospital sends only noise: %s",
-            model.progress.kind,
-            error,
-            exc_info=not isinstance(error, PadsumError),
-        )
-        if model.progress.kind == "training" and model.job.has_module:
-            signal = _build_module_result(model, _create_zeros(model), examples, math.inf).failure_signal
-            return LocalResult(_create_zeros(model), signal, error)
-        return build_failure_result(model, error)
+        return hide_failure(model, examples, error)
+
+
+def hide_failure(model: GlobalModel, examples: Examples, error: Exception) -> LocalResult:
+    """Return the result of a failed computation on `examples`. Without privacy, raise `error`."""
+    if not model.job.privacy.enabled:
+        raise error
+    logger.error(
+        "the %s computation failed, so this hospital sends only noise: %s",
+        model.progress.kind,
+        error,
+        exc_info=not isinstance(error, PadsumError),
+    )
+    if model.progress.kind == "training" and model.job.has_module:
+        signal = _build_module_result(model, _create_zeros(model), examples, math.inf).failure_signal
+        return LocalResult(_create_zeros(model), signal, error)
+    return build_failure_result(model, error)
 
 
 def build_failure_result(model: GlobalModel, error: Exception) -> LocalResult:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset, Examples
-from padsum.learning.local_work import LocalResult
+from padsum.learning.local_work import LocalResult, hide_failure
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.selections import SelectedPatients
 from padsum.learning.trainer import ClipSettings, FloatArray, GradientTrainer, Inputs, Plugin, select_inputs
@@ -28,6 +28,20 @@ def compute_on_selection(
 
     None selects all rows. `row_masks` has one mask per split.
     """
+    try:
+        return _compute_on_copies(compute, model, dataset, trainer, patients, row_masks)
+    except MemoryError as error:  # One patient can decide whether the rows are copied.
+        return hide_failure(model, dataset.splits[model.progress.split], error)
+
+
+def _compute_on_copies(
+    compute: Computation,
+    model: GlobalModel,
+    dataset: Dataset,
+    trainer: Plugin | None,
+    patients: SelectedPatients | None,
+    row_masks: list[NDArray[np.bool_]] | None,
+) -> LocalResult:
     splits = list(dataset.splits.values())
     masks = row_masks or [np.ones(len(examples), bool) for examples in splits]
     if patients is not None:

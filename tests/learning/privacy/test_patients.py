@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from padsum.datasets.dataset import Examples
 from padsum.datasets.importer import import_dataset
 from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
@@ -16,7 +17,6 @@ from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import SPLITS
 from padsum.protocol.costs import SiteCosts
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import (
     ConstantTrainer,
     advance_model,
@@ -39,6 +39,7 @@ def select_dataset(train=range(20), validation=range(20, 30), test=range(30, 40)
 
 
 FIRST_DATASET = select_dataset()
+TRAIN_COSTS = 1.0, 0.0, 0.0
 
 
 @pytest.fixture
@@ -80,7 +81,10 @@ def list_left_out_rows(directory, dataset, model, logged_import_ids=()):
     [
         ({"train": range(18), "test": [18, 19, *range(30, 40)]}, [18, 19]),
         ({"train": range(19), "test": [19, *range(30, 40)]}, [18, 19]),
-        ({"train": range(18), "validation": [*range(20, 30), 40, 41], "test": [18, 19, *range(30, 40)]}, [18, 19]),
+        (
+            {"train": range(18), "validation": [*range(20, 30), 40, 41], "test": [18, 19, *range(30, 40)]},
+            [18, 19, 40, 41],
+        ),
         ({"patient_indices": np.where(np.arange(60) == 3, 99, EXAMPLES.patient_indices)}, [2, 3]),
         ({"patient_indices": np.maximum(EXAMPLES.patient_indices, 1)}, [0, 1, 2, 3]),
         ({"patient_indices": np.arange(60, dtype=np.int32)}, list(range(40))),
@@ -105,6 +109,20 @@ def test_opaque_trainer_gets_no_row_of_a_moved_patient(tmp_path):
 def test_moved_patient_whose_images_are_then_replaced_stays_out(tmp_path, model):
     assert list_left_out_rows(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model) == [18, 19]
     assert list_left_out_rows(tmp_path, select_dataset(range(18), test=range(30, 42)), model) == [40, 41]
+
+
+def test_removed_image_that_returns_as_another_patients_is_left_out(tmp_path, model):
+    assert not list_left_out_rows(tmp_path, select_dataset([0, *range(2, 20)]), model)
+    patient_indices = np.where(np.arange(60) == 1, 1, EXAMPLES.patient_indices)
+    assert list_left_out_rows(tmp_path, select_dataset(patient_indices=patient_indices), model) == [0, 1, 2, 3]
+    assert not list_left_out_rows(tmp_path, select_dataset(), model)
+
+
+def test_lack_of_memory_for_the_remaining_rows_gives_only_noise(tmp_path, model):
+    contributor = build_contributor(tmp_path, dataset=select_dataset(range(18), test=[18, 19, *range(30, 40)]))
+    with mock.patch.object(Examples, "select_rows", side_effect=MemoryError):
+        contribution = contributor.compute(model)
+    assert isinstance(contribution.error, MemoryError) and not contribution.values.any()
 
 
 def test_import_that_was_read_in_part_is_refused_without_the_record(tmp_path, model):
@@ -141,16 +159,46 @@ def test_job_leaves_out_a_new_patient_who_may_be_a_removed_one(tmp_path, model, 
     assert not list_left_out_rows(tmp_path, select_dataset([*range(20), 42, 43]), model)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="any new patient of another split may be a removed one")
-def test_one_removed_patient_does_not_decide_whether_new_patients_are_read(tmp_path):
-    left_out_rows = []
-    for train_count in (18, 20):
-        (directory := tmp_path / str(train_count)).mkdir()
-        model = create_model(build_job())
-        assert not list_left_out_rows(directory, select_dataset(range(train_count)), model)
-        left_out_rows.append(list_left_out_rows(directory, select_dataset(range(18), test=range(30, 60)), model))
-    with mark_known_issue():
-        assert left_out_rows[0] == left_out_rows[1]
+@pytest.mark.parametrize("fractions", [None, (0.1, 0.1)])
+@pytest.mark.parametrize(
+    ("first_changes", "second_changes"),
+    [
+        ({"train": range(2, 20)}, {}),
+        ({}, {}),
+        ({"validation": range(22, 30)}, {"validation": range(22, 30)}),
+        ({}, {"validation": range(22, 30)}),
+        ({}, {"validation": [0, 1, *range(20, 30)]}),
+    ],
+    ids=["absent", "removed", "absent in validation", "removed from validation", "moved"],
+)
+def test_one_patient_does_not_decide_whether_new_patients_are_read(tmp_path, first_changes, second_changes, fractions):
+    first = dataclasses.replace(select_dataset(**first_changes), split_fractions=fractions)
+    model, contributor = create_model(build_job()), build_contributor(tmp_path, dataset=first)
+    upload_update(contributor, model)
+    contributor.close()
+    second = select_dataset([*range(2, 20), *range(50, 60)], test=range(30, 50), **second_changes)
+    rows = list_left_out_rows(tmp_path, dataclasses.replace(second, split_fractions=fractions), advance_model(model))
+    assert [row for row in rows if row >= 2] == list(range(40, 50))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_patient_with_new_images_in_any_split_costs_at_most_the_most_expensive_split(tmp_path, seed):
+    """Patient 0 has other images in each split, and the record may be restored from an earlier copy."""
+    generator, path = np.random.default_rng(seed), tmp_path / "record"
+    split_costs, patient_cost, logged_ids, copies = np.zeros(3), 0.0, [], []
+    for _ in range(20):
+        rows, index = [[10, 11], [20, 21], [30, 31]], generator.integers(3)
+        rows[index] = [2 * index, *rows[index]]
+        dataset = select_dataset(*rows)
+        if copies and generator.random() < 0.1:
+            content, dataset, index = copies[generator.integers(len(copies))]
+            path.write_bytes(content)
+        (record := PatientRecord(path, dataset, split_costs.tolist(), logged_ids)).store_rows()
+        logged_ids.append(dataset.revision)
+        copies.append((path.read_bytes(), dataset, index))
+        split_costs += (round_costs := generator.integers(0, 4, 3))
+        patient_cost += round_costs[index] * (record.row_masks is None or record.row_masks[index][0])
+        assert patient_cost <= split_costs.max()
 
 
 @pytest.mark.parametrize("record", ["lost", "damaged", "of an earlier job", "of a copy that has sent nothing"])
@@ -272,7 +320,7 @@ def test_removal_that_lets_nobody_change_the_split_costs_nothing(tmp_path, model
 
 
 @pytest.mark.parametrize("fractions", [None, (0.1, 0.1), (0.1, 0.3)])
-def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the_split(tmp_path, model, fractions):
+def test_patient_may_return_after_a_removal_whatever_decides_the_split(tmp_path, model, fractions):
     for changes in ({}, {"train": range(18)}):
         dataset = dataclasses.replace(select_dataset(**changes), split_fractions=fractions and (0.1, 0.1))
         assert compute_split_costs(tmp_path, dataset, model)[2] == 0
@@ -280,7 +328,7 @@ def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the
     if fractions == (0.1, 0.3):
         assert not is_accepted(tmp_path, dataset, model)
     else:
-        assert list_left_out_rows(tmp_path, dataset, model) == ([] if fractions else [40, 41])
+        assert list_left_out_rows(tmp_path, dataset, model) == [40, 41]
 
 
 def test_other_fractions_are_refused_whether_or_not_a_patient_has_moved(tmp_path, model):
@@ -294,8 +342,10 @@ def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model
     assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     splits = {name: dataclasses.replace(item, features=item.features + 1) for name, item in dataset.splits.items()}
     for _ in range(2):
-        record = PatientRecord(get_record_path(tmp_path, model.job_id), dataclasses.replace(dataset, **splits))
-        assert not any(mask.any() for mask in record.row_masks)
+        record = PatientRecord(
+            get_record_path(tmp_path, model.job_id), dataclasses.replace(dataset, **splits), TRAIN_COSTS
+        )
+        assert [mask.any() for mask in record.row_masks] == [True, False, False]
         record.store_rows()
 
 
@@ -381,6 +431,9 @@ def test_record_detects_that_another_spelling_of_an_id_has_moved_its_patient(
     imports = [import_with_new_images(tmp_path, 1, [canonical_id]), import_with_new_images(tmp_path, 2, spellings)]
     (first, first_split), (second, second_split) = reversed(imports) if is_reversed else imports
     assert (first_split == second_split) == keeps_split
-    PatientRecord(tmp_path / "record", first).store_rows()
-    assert (PatientRecord(tmp_path / "record", second).row_masks is None) == keeps_split
+    PatientRecord(tmp_path / "record", first, (0, 0, 0)).store_rows()
+    # The patient has new images, so they join only the train split, and only if no other one has cost more.
+    split_costs = [float(name == first_split) for name in SPLITS]
+    is_read = PatientRecord(tmp_path / "record", second, split_costs).row_masks is None
+    assert is_read == (first_split == second_split == "train")
     assert (first.split_fractions == second.split_fractions == (0.3, 0.3)) == keeps_split

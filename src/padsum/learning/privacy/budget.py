@@ -35,7 +35,7 @@ from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.privacy.lifetime import EVERY_PATIENT, LifetimeCosts, Scope, get_job_scope
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.privacy.selections import SelectedPatients, collect_patients, compute_patient_costs
-from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
@@ -244,8 +244,11 @@ class HospitalBudget:
         if self._data_directory is None:
             return
         job, logged_import_ids = self._jobs[progress.job_id], tuple(map(get_import_revision, logged_import_ids))
+        read_import_ids = {*logged_import_ids, *map(get_import_revision, job.import_ids)}
         if job.patients is None or job.patients.import_id != dataset.revision:
-            job.patients = PatientRecord(get_record_path(self._data_directory, progress.job_id), dataset, job.patients)
+            path = get_record_path(self._data_directory, progress.job_id)
+            split_costs = [self.ledger.get_job_cost(split, progress.job_id) for split in SPLITS]
+            job.patients = PatientRecord(path, dataset, split_costs, read_import_ids, job.patients)
         recorded_ids, listed_ids = set(job.patients.import_ids), set(job.listed_ids)
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
         former_ids = listed_ids - {self._hospital_id}
@@ -266,7 +269,7 @@ class HospitalBudget:
                 "earlier data set, or await the next job"
             )
         # The job may have read only some rows of this import, and the other imports decide which.
-        unrecorded_ids = {*logged_import_ids, *map(get_import_revision, job.import_ids)} - recorded_ids
+        unrecorded_ids = read_import_ids - recorded_ids
         can_repeat_masks = dataset.revision in recorded_ids or unrecorded_ids == {dataset.revision}
         if not (is_record_complete or (is_import_read and can_repeat_masks)):
             raise JobRefusedError(
