@@ -46,3 +46,23 @@ async def test_start_reads_no_model_of_the_queued_jobs_without_a_statistic(tmp_p
     jobs = {model.job_id: mock.Mock(model=model) for model in queued_models}
     assert (await attach_statistic(archive, create_model(build_job()), jobs)).has_statistic
     assert {call.args[0] for call in log.read_blob.call_args_list} == {source.digest}
+
+
+@pytest.mark.parametrize(
+    ("stored_suffixes", "expected_index"),
+    [([""], 0), (["/padded-2"], None), (["/padded-1", "", "/padded-2"], 0)],
+    ids=["release of 0.5.0", "other encoder", "own encoder first"],
+)
+async def test_encoder_gets_its_own_center_or_an_earlier_releases(
+    tmp_path, monkeypatch, stored_suffixes, expected_index
+):
+    monkeypatch.setattr("padsum.learning.progress.get_statistic_key", lambda job: job.name)
+    log, sources = MemoryLog(), []
+    for number, suffix in enumerate(stored_suffixes, 1):
+        first = create_model(build_job(name=f"encoder{suffix}"), job_number=number)
+        sources.append(source := advance_to(first, "training"))
+        log.blobs[source.digest] = source.serialize()
+        log.append_entry(JobChanged("running", source.digest, True, source.job_id))
+    log.state.index = len(log.entries)
+    model = await attach_statistic(Archive(log, tmp_path), create_model(build_job(name="encoder/padded-1")), {})
+    assert model.progress.statistic == (None if expected_index is None else sources[expected_index].progress.statistic)

@@ -273,6 +273,11 @@ def test_undated_departure_of_the_previous_release_is_copied(config):
     assert not find_denial(config)
 
 
+def test_refusal_of_a_statistic_before_the_upgrade_covers_its_padded_key(config):
+    commands.decide_statistic(config, None)
+    assert not Site(config).consent.approves_statistic(f"{MODEL.statistic_key}/padded-1")
+
+
 def test_statistic_needs_an_approval_while_the_limits_are_not_accepted(config):
     with open_transaction(config.bundle_directory) as transaction:
         commands.write_consent(transaction, config.bundle_directory, lambda _: Consent(has_unaccepted_limits=True))

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Mapping, Set
 
 from padsum.coordinator.archive import Archive, find_last_model
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.learning.model import GlobalModel
 from padsum.protocol.leader.job import JobCoordinator
 
@@ -20,9 +21,11 @@ def find_statistic_sources(jobs: Mapping[str, JobCoordinator]) -> dict[str, Glob
     models = {key: job.model for key, job in jobs.items() if job.history and isinstance(job.model, GlobalModel)}
     sources = {model.statistic_key: model for model in models.values() if model.has_statistic}
     return {
-        job_id: sources[model.statistic_key]
+        job_id: sources.get(model.statistic_key, source)
         for job_id, model in models.items()
-        if model.is_release() and model.statistic_key in sources
+        if model.is_release()
+        for key, source in sources.items()
+        if is_same_statistic(key, model.statistic_key)
     }
 
 
@@ -59,12 +62,12 @@ async def attach_statistic(archive: Archive, model: GlobalModel, jobs: Mapping[s
     if not (key := model.progress.statistic_key):
         return model
     skipped_ids = {job_id for job_id, job in jobs.items() if job.history and not job.model.has_statistic}
-    for job in reversed(await archive.list_jobs()):
+    for job in sorted(reversed(await archive.list_jobs()), key=lambda job: job.statistic_key != key):
         # The index lacks the name and the key of a job whose last checkpoint is unavailable.
-        if job.job_id in skipped_ids or (job.name is not None and job.statistic_key != key):
+        if job.job_id in skipped_ids or (job.name is not None and not is_same_statistic(job.statistic_key, key)):
             continue
         if (source := await find_last_model(archive, job)) is None:
             logger.warning("no model of job %d remains, which may have had the feature statistic", job.number)
-        elif isinstance(source, GlobalModel) and source.statistic is not None and source.progress.statistic_key == key:
+        elif isinstance(source, GlobalModel) and source.has_statistic and is_same_statistic(source.statistic_key, key):
             return model.reuse_statistic(source)
     return model

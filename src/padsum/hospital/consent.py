@@ -27,6 +27,7 @@ from padsum.hospital.restrictions import (
     read_copies,
     restore_settings,
 )
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.protocol.messages import Abstention
 from padsum.storage import create_directory, read_if_exists, write_durably
 
@@ -136,9 +137,8 @@ class ConsentMonitor:
 
     def approves_statistic(self, key: str) -> bool:
         """The whole roster and every later job get a feature statistic, so no approval of a job covers it."""
-        if (decision := self._consent.find_decision(key)) is not None:
-            return decision.is_approved
-        return not self.requires_approval
+        decisions = (item for item in reversed(self._consent.decisions) if is_same_statistic(item.job_id, key))
+        return next((item.is_approved for item in decisions), not self.requires_approval)
 
     def _load_files(self) -> None:
         consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)

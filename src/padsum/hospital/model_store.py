@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from padsum.errors import PadsumError
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.storage import (
@@ -86,7 +87,8 @@ def read_statistic(data_directory: Path, statistic_key: str, job_id: str) -> byt
         paths = list_directory(data_directory / MODEL_DIRECTORY_NAME, f"*-{job_id}.*")
     for path in paths:
         with contextlib.suppress(OSError, PadsumError):
-            if (model := load_model(read_model(path))).has_statistic and model.statistic_key == statistic_key:
+            model = load_model(read_model(path))
+            if model.has_statistic and is_same_statistic(model.statistic_key, statistic_key):
                 return model.export_statistic()
     return b""
 

@@ -76,7 +76,7 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     The first layout of a module with frozen tensors has their `frozen_fingerprint`, except in releases up to 0.3.0.
     That of a module with an encoder has the `encoder_fingerprint` of its initial outputs, which names its center.
     From cluster version 2 on, the first layout of any module has the `output_fingerprint` of its code, and in a private
-    training job the `loss_fingerprint`.
+    training job the `loss_fingerprint`. An encoder's center is then also named by its `padded_fingerprint`.
     """
 
     name: str
@@ -87,6 +87,7 @@ class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     encoder_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     output_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     loss_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    padded_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def size(self) -> int:

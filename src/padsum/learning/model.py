@@ -19,7 +19,7 @@ from padsum.learning.feature_statistic.estimate import (
     get_packed_length,
     read_statistic,
 )
-from padsum.learning.feature_statistic.identity import ExportedStatistic
+from padsum.learning.feature_statistic.identity import ExportedStatistic, is_same_statistic
 from padsum.learning.feature_statistic.rounds import adopt_statistic
 from padsum.learning.job import CODE_FINGERPRINT_NAMES, JobSpec, remove_fingerprint
 from padsum.learning.optimizers import MAX_MAGNITUDE
@@ -266,7 +266,7 @@ class GlobalModel:
             raise ModelError(f"the feature statistic is malformed: {error}") from error
         origin, feature_count = exported.origin, self.job.feature_count
         has_length = len(exported.values) == 4 * get_packed_length(feature_count, origin.direction_count)
-        if self.round_count or exported.key != self.statistic_key or not has_length:
+        if self.round_count or not is_same_statistic(exported.key, self.statistic_key) or not has_length:
             raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={origin.job_id}")
         values = np.frombuffer(exported.values, "<f4").astype(np.float32)
         statistic = read_statistic({STATISTIC_NAME: values}, feature_count)
@@ -444,7 +444,7 @@ def create_model(
         if job.has_builtin_head:
             is_warm_start = not np.array_equal(parameters, head.BuiltinHead(job).get_initial_parameters())
     if cluster_version < 2:
-        tensors = remove_fingerprint(job.tensors, CODE_FINGERPRINT_NAMES)
+        tensors = remove_fingerprint(job.tensors, (*CODE_FINGERPRINT_NAMES, "padded_fingerprint"))
         job = replace(job, tensors=tensors, shares_unprotected_model=msgspec.UNSET)
     digest = compute_parameter_digest(parameters)
     statement = JobStatement(job_id or generate_job_id(), 0, job, digest, job_number=job_number)

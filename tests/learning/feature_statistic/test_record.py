@@ -57,3 +57,23 @@ def test_a_site_with_an_unreadable_record_keeps_it_and_does_not_contribute(tmp_p
 
 def test_a_site_that_cannot_write_its_record_does_not_contribute(tmp_path):
     assert not open_record(tmp_path / "missing").can_upload(KEY)
+
+
+PADDED_KEY, OTHER_PADDED_KEY = f"{KEY}/padded-1", f"{KEY}/padded-2"
+
+
+@pytest.mark.parametrize(("released_key", "other_key"), [(KEY, PADDED_KEY), (PADDED_KEY, KEY)])
+def test_an_encoder_has_one_release_with_and_without_its_padded_fingerprint(tmp_path, released_key, other_key):
+    (record := open_record(tmp_path, released_key)).prepare_upload(other_key, "2")
+    record.begin_upload(other_key, b"first", "2")
+    record.begin_upload(released_key, b"second", "1")
+    with pytest.raises(PadsumError, match="last upload"):
+        record.record_release(b"first")
+    record.record_release(b"second")
+    assert not record.can_upload(other_key) and not open_record(tmp_path, other_key).can_upload(other_key)
+
+
+def test_encoders_with_other_padded_fingerprints_have_their_own_releases(tmp_path):
+    (record := open_record(tmp_path, PADDED_KEY)).begin_upload(PADDED_KEY, b"plan", "1")
+    record.record_release(b"plan")
+    assert open_record(tmp_path, OTHER_PADDED_KEY).can_upload(OTHER_PADDED_KEY)

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.learning.plugins.preparation import prepare_job
@@ -111,3 +112,44 @@ def test_encoders_that_rescale_images_differently_have_their_own_centers():
         trainer = ModuleTrainer(create_pooling_module, create_context(job))
         keys.add(create_model(*prepare_job(job, trainer)).progress.statistic_key)
     assert len(keys) == len(modes)
+
+
+class BlackReplacement(nn.Module):
+    def __init__(self, value):
+        super().__init__()
+        self.value = value
+
+    def forward(self, images):
+        return 4 * torch.where(images == 0, self.value, images) - 2
+
+
+def create_replacing_module(context):
+    layers = BlackReplacement(context.options["black"]), nn.Conv2d(1, 16, 5, 2), nn.ReLU(), nn.AdaptiveAvgPool2d(2)
+    encoder = nn.Sequential(*layers, nn.Flatten()).requires_grad_(False).eval()
+    return TorchModel(nn.Linear(64, 1), encoder=encoder, image_size=32)
+
+
+def prepare_replacing_job(black):
+    job = JobSpec(trainer="torch:a:b", labels=("mass",), trainer_options={"black": black})
+    return prepare_job(job, ModuleTrainer(create_replacing_module, create_context(job)))
+
+
+def test_encoders_that_differ_only_on_padding_have_their_own_centers():
+    black_key, gray_key = (create_model(*prepare_replacing_job(value)).statistic_key for value in (0.0, 0.5))
+    assert black_key != gray_key
+    assert not is_same_statistic(black_key, gray_key)
+
+
+def test_encoder_has_the_center_that_it_has_released_before_the_upgrade():
+    earlier, later = (create_model(*prepare_replacing_job(0.0), cluster_version=version) for version in (1, 2))
+    assert earlier.job.tensors[0].padded_fingerprint is msgspec.UNSET
+    assert is_same_statistic(earlier.statistic_key, later.statistic_key)
+
+
+def test_a_site_computes_no_center_under_the_padded_fingerprint_of_another_encoder():
+    (job, parameters), (other_job, _) = map(prepare_replacing_job, (0.0, 0.5))
+    first = msgspec.structs.replace(job.tensors[0], padded_fingerprint=other_job.tensors[0].padded_fingerprint)
+    job = msgspec.structs.replace(job, tensors=(first, *job.tensors[1:]))
+    trainer = ModuleTrainer(create_replacing_module, create_context(job, 0))
+    with pytest.raises(TrainerError, match="the encoder's outputs have the fingerprint"):
+        trainer.sum_features(parameters, np.zeros((5, 32, 32), np.uint8), np.ones(5, np.float32))

@@ -15,6 +15,9 @@ _BUDGET_SHARE: Final = 0.115
 _MAX_COST: Final = 0.32
 # A fingerprint's values have a deviation of about 1, and differ by about 1e-6 between machines.
 _FINGERPRINT_DIGIT_COUNT: Final = 1
+# Coarse, since the centers of similar encoders can be compared. See journal/bugs/reused-statistic-is-unchecked.md.
+_PADDED_FINGERPRINT_STEP: Final = 0.5
+_PADDED_SEPARATOR: Final = "/padded-"
 
 
 class StatisticOrigin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -45,7 +48,20 @@ def get_statistic_key(job: JobSpec) -> str:
     if not job.tensors or (fingerprint := job.tensors[0].encoder_fingerprint) is msgspec.UNSET:
         return key
     rounded = [round(value, _FINGERPRINT_DIGIT_COUNT) + 0.0 for value in fingerprint]  # The sum turns -0.0 into 0.0.
-    return f"{key}/{hashlib.sha256(msgspec.msgpack.encode(rounded)).hexdigest()[:16]}"
+    key = f"{key}/{_hash_values(rounded)}"
+    if (padded := job.tensors[0].padded_fingerprint) is msgspec.UNSET:
+        return key
+    return key + _PADDED_SEPARATOR + _hash_values([round(item / _PADDED_FINGERPRINT_STEP, 0) + 0.0 for item in padded])
+
+
+def is_same_statistic(first_key: str, second_key: str) -> bool:
+    """A key without a padded fingerprint, as of 0.5.0, may be that of any encoder whose other fingerprint is equal."""
+    shorter, longer = sorted((first_key, second_key), key=len)
+    return shorter == longer or longer.rpartition(_PADDED_SEPARATOR)[:2] == (shorter, _PADDED_SEPARATOR)
+
+
+def _hash_values(values: list[float]) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()[:16]
 
 
 def get_statistic_cost(budget: float) -> float:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.errors import PadsumError, check_format_version
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.protocol.releases import Release
 from padsum.storage import decode_with_checksum, encode_with_checksum, read_if_exists, write_durably
 
@@ -91,7 +92,12 @@ class StatisticRecord:
             with self._lock:
                 stored = self._read_record()
                 known = self._contributions.get(key), stored.get(key), StatisticContribution(job_id, is_released=False)
-                contribution = _select_release(*known) or replace(next(filter(None, known)), job_id=job_id)
+                aliases = (
+                    item
+                    for other_key, item in (*self._contributions.items(), *stored.items())
+                    if is_same_statistic(other_key, key)
+                )
+                contribution = _select_release(*known, *aliases) or replace(next(filter(None, known)), job_id=job_id)
                 self._write_record(stored, key, contribution)
         except (OSError, PadsumError) as error:
             logger.error("this site does not contribute to the statistic %r: %s", key, error)
@@ -128,7 +134,7 @@ class StatisticRecord:
             self._check_upload(key, None)
             if self._contributions[key].upload:
                 self._replace_upload(key, UNSET)
-            self._last_plans[key] = plan_hash, job_id, None
+            self._set_last_plan(key, plan_hash, job_id, None)
 
     def store_upload(self, upload: StoredUpload) -> None:
         """Call this after `begin_upload`, and send nothing if it raises."""
@@ -139,7 +145,8 @@ class StatisticRecord:
         """Like `begin_upload`, and return the integers of this site's upload in `release`."""
         with self._lock:
             self._check_upload(key, release)
-            self._last_plans[key], upload = (plan_hash, job_id, release), self._contributions[key].upload
+            self._set_last_plan(key, plan_hash, job_id, release)
+            upload = self._contributions[key].upload
             return np.frombuffer(upload.symbols if upload else b"", np.int8).copy()
 
     def record_release(self, plan_hash: bytes, participant_ids: Collection[int] = ()) -> None:
@@ -155,11 +162,18 @@ class StatisticRecord:
             else:
                 upload = UNSET
             self._contributions[key] = released = StatisticContribution(job_id, True, upload)
+            for other_key, item in list(self._contributions.items()):
+                if is_same_statistic(other_key, key) and not item.is_released:
+                    self._contributions[other_key] = released
             stored = self._read_record()
             if (earlier := _select_release(stored.get(key))) is not None and earlier.upload != upload:
                 self._contributions[key] = earlier
                 raise PadsumError(f"{RECORD_NAME} has another release of the statistic {key!r}")
             self._write_record(stored, key, released)
+
+    def _set_last_plan(self, key: str, plan_hash: bytes, job_id: str, release: Release | None) -> None:
+        plans = {other: item for other, item in self._last_plans.items() if not is_same_statistic(other, key)}
+        self._last_plans = plans | {key: (plan_hash, job_id, release)}
 
     def _replace_upload(self, key: str, upload: StoredUpload | msgspec.UnsetType) -> None:
         if _select_release((stored := self._read_record()).get(key)):

@@ -27,6 +27,8 @@ _MAX_LOSS_LOGIT: Final = 4.0
 # The resolution and the range of values of each image for an encoder. Uniform noise would not tell encoders apart that
 # differ in how they rescale an image, although their centers differ.
 _IMAGE_STYLES: Final = ((2, 0.6, 0.9), (4, 0.0, 0.4), (8, 0.4, 1.0), (32, 0.1, 0.6), (128, 0.2, 1.0))
+# Those images have no black pixel, unlike an X-ray's padding and background.
+_BLACK_BORDER_SHARE: Final = 0.15
 
 
 class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
@@ -93,11 +95,12 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
         )
 
 
-def compute_encoder_fingerprint(network: Network, probe: Tensor) -> tuple[float, ...]:
+def compute_encoder_fingerprint(network: Network, probe: Tensor, *, is_padded: bool = False) -> tuple[float, ...]:
     """Return projections of the unit features of images made from `probe`, under the network's current tensors."""
+    images = list(map(_pad_image, _create_images(probe))) if is_padded else _create_images(probe)
     with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
         torch.manual_seed(0)  # A layer may be random in evaluation mode too.
-        rows = [network.compute_unit_features(network.run_stem(image)) for image in _create_images(probe)]
+        rows = [network.compute_unit_features(network.run_stem(image)) for image in images]
     return _project_rows("features", rows)
 
 
@@ -164,6 +167,13 @@ def _create_images(probe: Tensor) -> list[Tensor]:
         low + (high - low) * functional.interpolate(noise[None, :, :size, :size], noise.shape[1:], mode="bilinear")
         for noise, (size, low, high) in zip(probe, _IMAGE_STYLES, strict=True)
     ]
+
+
+def _pad_image(image: Tensor) -> Tensor:
+    """Return `image` with its border set to black."""
+    padded, width = torch.zeros_like(image), math.ceil(image.shape[-1] * _BLACK_BORDER_SHARE)
+    padded[..., width:-width, width:-width] = image[..., width:-width, width:-width]
+    return padded
 
 
 def _draw_uniform(name: str, shape: tuple[int, ...]) -> Tensor:

@@ -112,8 +112,12 @@ class ModuleTrainer:
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
             elif model.encoder is not None:
-                encoder_fingerprint = compute_encoder_fingerprint(network, self._probe)
-                layouts = (replace(layouts[0], encoder_fingerprint=encoder_fingerprint), *layouts[1:])
+                first = replace(
+                    layouts[0],
+                    encoder_fingerprint=compute_encoder_fingerprint(network, self._probe),
+                    padded_fingerprint=compute_encoder_fingerprint(network, self._probe, is_padded=True),
+                )
+                layouts = (first, *layouts[1:])
             # A hospital describes a running job as it is. A new job gets a fingerprint, also from an older model file.
             is_running = layouts is context.tensors and context.hospital_id is not None
             if layouts[0].frozen_fingerprint is UNSET and not is_running:
@@ -162,9 +166,12 @@ class ModuleTrainer:
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         # A site releases one center per fingerprint, so a wrong one would give this encoder a second center.
-        if (expected := self._description.tensors[0].encoder_fingerprint) is not UNSET:
-            with load_for_inference(self._network, self._restore_tensors(parameters)):
-                check_encoder_fingerprint(compute_encoder_fingerprint(self._network, self._probe), expected)
+        first = self._description.tensors[0]
+        for is_padded, expected in ((False, first.encoder_fingerprint), (True, first.padded_fingerprint)):
+            if expected is not UNSET:
+                with load_for_inference(self._network, self._restore_tensors(parameters)):
+                    fingerprint = compute_encoder_fingerprint(self._network, self._probe, is_padded=is_padded)
+                check_encoder_fingerprint(fingerprint, expected)
         total = torch.zeros(self._description.feature_count)
         with load_for_inference(self._graphs.network, self._restore_tensors(parameters)):
             for rows, features in self._map_batches(
