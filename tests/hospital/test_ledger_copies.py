@@ -186,17 +186,19 @@ def test_tenth_hospital_of_a_rehearsal_joins_a_job_that_has_a_round(load_site):
     assert not late.refresh_ledger("default") and late.ledger.get_lifetime_cost() == 0
 
 
-@pytest.mark.parametrize(
-    "early_count",
-    [
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=JobRefusedError, reason="a spare bundle finds the same copy")
-        ),
-        2,
-        3,
-        9,
-    ],
-)
+def test_late_hospital_and_a_running_one_cannot_both_spend_a_job_on_one_data_set(load_site):
+    """These steps are those of a spare bundle whose predecessor still runs, and those of a rehearsal of two."""
+    model = (log := CostLog()).start_job(JOB)
+    (early := start_daemon(load_site("rehearsal", 0), log)).reserve_round(model.progress)
+    log.close_round(model)
+    with pytest.raises(JobRefusedError, match="another hospital ID"):
+        start_daemon(load_site("rehearsal", 1), log).reserve_round(model.progress)
+    early.refresh_ledger("default")
+    early.reserve_round(model.progress)
+    assert early.charge_upload(model.progress)
+
+
+@pytest.mark.parametrize("early_count", [2, 3, 9])
 def test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set(load_site, early_count):
     model = (log := CostLog()).start_job(JOB)
     for hospital_id in range(early_count):

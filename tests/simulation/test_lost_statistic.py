@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from padsum.coordinator.requests import SetJobStatus, StartJob
 from padsum.learning.feature_statistic.record import RECORD_NAME
 from padsum.learning.model import load_model
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from tests.simulation import real_jobs
 from tests.simulation.loop import ViolationError
 from tests.simulation.real_jobs import JobSimulation
@@ -170,20 +171,36 @@ class MissingStatisticError(Exception):
     """Tells the known issues from every other failure of a run."""
 
 
-def require_statistic_in_second_job(simulation):
+@pytest.fixture(
+    params=[
+        13,
+        pytest.param(26, marks=pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="no second sum")),
+    ]
+)
+def hospital_count(request, monkeypatch):
+    monkeypatch.setattr(real_jobs, "HOSPITAL_COUNT", request.param)
+
+
+def check_second_job(simulation):
+    """A second sum needs 10 honest sites, and 10 more that only the first has. A smaller roster must release none."""
     assert not simulation.wait_for_model(1).has_statistic
     simulation.is_operator_idle = False
-    if not simulation.wait_for_model(2).has_statistic:
+    has_statistic = simulation.wait_for_model(2).has_statistic
+    if len(simulation.hospitals) < 2 * MIN_HONEST_PARTICIPANTS:
+        first, *repeats = simulation.list_closed_releases()
+        assert not has_statistic and all(item == first for item in repeats)
+    elif not has_statistic:
         raise MissingStatisticError
 
 
-@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a repeat needs every listed site")
-def test_later_job_gets_a_statistic_although_a_listed_site_never_returns():
+@pytest.mark.usefixtures("hospital_count")
+def test_later_job_gets_a_safe_statistic_although_a_listed_site_never_returns():
     def run_faults(simulation):
         simulation.lose_closed_release()
         simulation.hospitals[0].stop()
         simulation.start_machines(simulation.coordinators)
-        require_statistic_in_second_job(simulation)
+        check_second_job(simulation)
+        simulation.hospitals[0].start()
 
     StatisticSimulation().run(run_faults)
 
@@ -209,11 +226,11 @@ def test_site_withholds_an_upload_that_would_spoil_the_statistic(monkeypatch):
     StatisticSimulation().run(run_faults)
 
 
-@pytest.mark.xfail(strict=True, raises=MissingStatisticError, reason="a second sum would reveal the site's values")
-def test_later_job_gets_a_statistic_although_a_site_has_sent_garbage_on_purpose(monkeypatch):
+@pytest.mark.usefixtures("hospital_count")
+def test_later_job_gets_a_safe_statistic_although_a_site_has_sent_garbage_on_purpose(monkeypatch):
     spoil_first_upload(monkeypatch)
     monkeypatch.setattr("padsum.learning.contributor._check_release", lambda *_: None)
-    StatisticSimulation().run(require_statistic_in_second_job)
+    StatisticSimulation().run(check_second_job)
 
 
 def test_sites_supply_the_statistic_from_their_models_although_a_listed_one_is_down(monkeypatch):
