@@ -1,4 +1,4 @@
-# An installation under a running hospital spoiled rounds (open for 0.5.0)
+# An installation under a running hospital spoiled rounds
 
 **Found by** an independent test of the upgrade from 0.5.0, by a model. The package's files were replaced under 11 running hospitals, and their job then reached its test round.
 All sent only noise, after an `ImportError`, and the status stayed healthy. A later check, by another model, showed the same for every round of a plug-in, after a change to the arguments of its process.
@@ -16,8 +16,8 @@ The libraries of a plug-in are not covered: a process that fails after their rep
 **Cost.** A hospital's start takes 0.3 to 0.4 s more CPU time than the former 0.8 to 1.1 s (three runs on a shared machine). It takes 41 MB more memory, of which 25 MB are private, as it did from its first test round on. A hash takes 3 ms.
 Importing SciPy late and abstaining after a change would cost neither, but would stop the job's test round until the restart.
 
-**Open for a running 0.5.0.** It imports the new `fitting.py`, whatever this release does at its own start. A copy of that file gave the thresholds of 0.5.0, bit for bit on one set of curves, in a process of 0.5.0 after three changes:
-its own `DEFAULT_MODEL_FORMAT`, its own `get_calibration_thresholds`, and a fallback for a `FinalSum` without `model_format`. The last would exist only for that process, so the copy was dropped.
-The file cannot make 0.5.0 abstain either, which turns every `Exception` there into noise. The upgrade steps say to stop the hospital first.
+**A running 0.5.0** imports the new `fitting.py`, whatever this release does at its own start. The file cannot make it abstain, since 0.5.0 turns every `Exception` there into noise.
+So the file now works with the modules of 0.5.0: it imports only their names, and takes a `FinalSum` without `model_format` as one of format 6. A first attempt had dropped that fallback, because it serves only such a process.
+With the package replaced under 12 running hospitals of 0.5.0, a job had no test AUC before the fix, and 0.89 after it. The messages to a plug-in's process are compatible, and a plug-in's job logged no error.
 
-**Tests.** `tests/hospital/test_loaded_code.py`, with an expected failure for 0.5.0.
+**Tests.** `tests/hospital/test_loaded_code.py`.

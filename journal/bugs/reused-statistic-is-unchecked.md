@@ -36,10 +36,29 @@ Dropping the statistic then would raise the AUC from 0.760 to at most 0.843. But
 The check would drop it in all 12 jobs, and lower their AUC from 0.848 to at most 0.834. A difference of class means does not show the covariance, so the check cannot tell a wrong statistic from a subtle finding.
 Using the plain contrast as the weights instead gives only 0.778 with the permuted statistic, and 0.761 for that finding.
 
+## Encoders that differ only on black pixels (fixed)
+
+Twenty changes of the preprocessing were applied to 20 small random encoders, and their centers compared on real X-rays. The fingerprint's images had no black pixel.
+So every pair that replaces black by gray, or inverts an image with a dark border, had one key, and 16 of 20 that replace nearly black pixels. The table has the mean test AUC of five seeds: a linear module, 40 hospitals, 40 rounds.
+
+| Black padding added | Distance of the centers, over the features' spread | Own center | The other encoder's | None |
+|---|---|---|---|---|
+| None | 0.2 | 0.778 | 0.779 | 0.684 |
+| An eighth of the image | 0.9 | 0.809 | 0.719 | 0.643 |
+| A third | 1.9 | 0.795 | 0.663 | 0.621 |
+
+The first plan was a second fingerprint that only stops the reuse. That would be worse than the bug, so the encoder needs its own release.
+From cluster version 2 on, the key also has the outputs for the five images with a black border, rounded to 0.5. None of those 56 pairs has one key now.
+A key without that part, as of 0.5.0, is an alias of all that extend it: the leader reuses its statistic, a site confirms only one of the two, and a decision on one covers the other. So no encoder of 0.5.0 gets a second release, and such a pair keeps the center that it shares today.
+
+**Cost.** More pairs of similar encoders get two releases, which can be compared: of 40 that differ by a clamp, 26 have one key instead of 31. A white corner in the images was dropped, because it split 13 of 20 pairs whose centers were equal.
+One pair with another gamma and 16 with another epsilon in a logarithm still share a key, with centers up to 0.3 spreads apart. No finite set of images covers every function.
+
+Tests: `tests/learning/pytorch/test_encoder_identity.py`, and those of the alias in `test_record.py`, `test_statistics.py` and `test_restrictions.py`.
+
 ## Not tried
 
-- **More images in an encoder's fingerprint.** In the key, they would give every encoder of 0.5.0 a second release, which the key exists to prevent. As a separate field of the statistic's origin, they could stop a reuse without one.
-  That would not cover another kind of image under one backbone, and an encoder's statistic has no covariance.
+- **A vote of the sites** on whether the statistic fits their features, under the noise of a hospital-level sum. It needs a further round and a share of the budget in every job that reuses one.
 - **Training with and without the statistic**, and letting the vote decide. It would divide the budget of every job that reuses one.
 
 Test: `test_job_does_not_take_the_center_of_other_features`, an expected failure.

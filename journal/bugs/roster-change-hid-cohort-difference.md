@@ -7,8 +7,15 @@
 **Fix.** The account names everybody who has been in the job's cohort, in its existing field. The check is repeated at each upload of a job's first round, since the roster can
 change after the admission. A later change is like a dropout, and does not end the job. An earlier release's default cohort counts as every ID that was issued before the upgrade.
 
-**Cost.** After a member has left, a job without privacy needs a cohort that differs by ten from each earlier such job's with that member. A member that was added before the upgrade counts as one
-of the earlier cohort at the sites, since no record of theirs says otherwise: a site with that member added before the job has the same files. The log has each job's rosters, so the leader
-makes that check (`tests/coordinator/test_earlier_cohorts.py`). The highest listed ID was rejected as a substitute, since a dropout would look like a later member.
+**Cost.** After a member has left, a job without privacy needs a cohort that differs by ten from each earlier such job's with that member.
 
-**Tests.** `test_change_of_the_roster_changes_the_cohort_of_the_next_job` and `test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade`.
+**A member that was added between a job of 0.5.0 and the upgrade** first counted as one of that job's cohort at the sites. Only an upgraded leader refused the next job, from the log's rosters (`tests/coordinator/test_earlier_cohorts.py`).
+The guess that a site has no record of it was wrong: its record of sent data names the job's rounds, and its audit log has their lists. The cohort now ends at the highest ID that its bundle's roster has,
+or that any plan or list up to the job's last round names. The highest listed ID alone had been rejected, since a dropout would look like a later member. Now that needs a member which was added later than the bundle was issued and has never been listed.
+The two sums do reveal such a member, so the refusal is right.
+
+With coordinators of 0.5.0 and upgraded sites, all 12 refused the second count. With the member added before the first count, none did.
+A site whose audit log no longer has a list of the job counts every ID so far, as before: it has the same files wherever the member was added, and a refusal would end all such jobs on an unchanged cohort.
+A lying leader gains nothing by that, since it can isolate a site as a dropout in any job without privacy.
+
+**Tests.** `tests/hospital/test_earlier_cohorts.py`, `test_change_of_the_roster_changes_the_cohort_of_the_next_job` and `test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade`.

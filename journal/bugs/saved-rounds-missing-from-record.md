@@ -18,6 +18,6 @@ Later checks, by models, found two more cases.
 - Only the acceptance of a subscription named the last saved rounds, and a site that refuses the job gets none. The acceptance of a session now has them as advisory values, for the jobs without a subscription.
 - An old bundle lacks the rows of its later uploads, and a `saved` row needed one. A saved round between the record's end and the process's first upload now gets its row without one.
 
-**Open.** That covers each job's last three rounds, and those that the site replays. The log's state has no others, and the lost uploads' sizes and hashes are nowhere else.
+That covers each job's last three rounds, and those that the site replays. The others [come from the data sets](restored-record-looked-complete.md).
 
 Tests: `tests/hospital/test_sent_outcomes.py`.

@@ -40,13 +40,24 @@ A second sum S' over L' gives S - S', the sum over the sites on only one list. I
 Without new members, that needs 20 honest sites on L. New noise and a new charge protect the patients, but not the case mix of g, which S - S' has with only 1.4 times the noise.
 If g sends correct values instead of its garbage, S - S' is exactly that site's.
 
+**Two equal histories.** In the first, the holders' responses for S are lost with the coordinators, and g then leaves. In the second, lying coordinators keep S, claim the outage, and cut g off.
+Every other site has sent and received the same bytes. For garbage, the second history has an honest g and a leader that publishes a falsified sum, which no site can tell from the real one.
+So whatever a design releases in the first history, it releases in the second, where the liars have S. With b honest sites that only L' has, the two bounds of 10 need 20 - b honest sites in the cohort.
+If L had the whole roster, b is 0, and no design gives a roster of fewer than 20 + T sites a second sum. L omits at most a quarter, so none ever does below 16 sites.
+The tests had expected a statistic with 13 sites, which is a leak. They now require none there, and are expected failures with 26.
+
 | Option | Verdict |
 |---|---|
 | Other patients at each site | The case mixes are the same, and still cancel. |
 | Secret random weights per site | S - S' then covers about half of the sites, but only on average, so the bound of 5 sites is lost. |
 | Holders attest that they have never responded | Safe, but it covers only an outage between the confirmations and the first responses, and needs a durable write before each response. |
 | Any list that omits 10 + T sites of L | Unsafe: two disjoint such lists and S can together isolate one site. |
-| A fixed group of 10 + T sites of L never uploads again, and the others form a new cohort | Appears safe, and would serve rosters of about 30 or more, with the noisier statistic of a smaller cohort. It needs a second kind of release in plans, models and `statistics.json`, and a new proof. Not built. |
+| A fixed group of 10 + T sites of L never uploads again, and the others form a new cohort | Not built, and unsafe as stated: see below. |
+
+**The fixed group** G first appeared safe for rosters of about 30 or more. But S - S' is then the sum over G, and with 40 sites only 25 of L must have confirmed S.
+Liars can withhold the `Close` from the 14 of G. Those have confirmed nothing, so another cohort of G and one further site can release a sum, which isolates that site.
+A safe form needs a margin of confirmations in G and in the rest, so quorums that the lost round may not have reached. It also needs a second kind of release in plans, models and `statistics.json`.
+And it does not stop a site that sends garbage on purpose: the sum hides which one did, so it is outside G in about two cases of three, and spoils S' too. That needs a proof of each upload's norm, which the masking has no means for.
 
 ## Wrong guesses
 

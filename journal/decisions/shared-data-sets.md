@@ -17,6 +17,14 @@ its first round are two hospitals with the same patients, for whom the guarantee
 That kept a late hospital out of a job if fewer than ten shared its data set, which 0.5.0 had allowed. It now joins a job that two other IDs have open, unless they are a bundle and its declared successor.
 An empty file beside the copy marks a successor. With one other ID, the files equal those that a spare bundle finds, so the budget decides. The test is `test_late_hospital_joins_a_rehearsal_in_which_few_share_its_data_set`.
 
+### After only one other ID, no rule can admit the late hospital
+
+Take two histories. In both, hospital A joins a job on a data set, a round closes, and hospital B of the same enrollment then starts on that data set while A still runs.
+In the first, B is the second hospital of a rehearsal. In the second, it is a spare bundle whose predecessor the administrator has not stopped. The commands, files, locks and messages are equal, so B decides alike.
+If it joins, A and B each spend the job's whole budget on the same patients, and one sum has each patient twice. That breaks the job's epsilon in the second history, so B must stay out in both.
+Asking whether A still runs, by a lock or the leader's status, was considered: it does in both. A rehearsal whose hospitals all share the data set is not affected, since ten have joined before its first round.
+The test is `test_late_hospital_and_a_running_one_cannot_both_spend_a_job_on_one_data_set`.
+
 ## Two admissions at once
 
 A file lock would order them, but a paused daemon would then block all hospitals of a rehearsal. Each daemon instead reads, writes its admission, and reads again, so at least one of two sees the other.

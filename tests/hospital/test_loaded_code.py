@@ -63,15 +63,24 @@ def test_plugin_gives_no_upload_while_another_release_is_installed(tmp_path, mon
         contributor.site.close()
 
 
-def test_running_hospital_of_0_5_0_can_import_the_code_of_a_test_round():
+def test_running_hospital_of_0_5_0_can_run_the_code_of_a_test_round():
     """The deleted names are those that the modules of 0.5.0, which it has in memory, lack."""
-    output = run_python("""
+    script = """
+import numpy as np
 from padsum.learning import signed_job
+from padsum.learning.balancing import build_final_values
 from padsum.learning.final import statistic
-del signed_job.DEFAULT_MODEL_FORMAT, statistic.get_calibration_thresholds
-try:
-    import padsum.learning.final.fitting
-except ImportError as error:
-    print(error)
-""")
-    assert "cannot import name" not in output
+
+labels = np.arange(400, dtype=np.int16)[:, None] % 2
+logits = labels + np.random.default_rng(0).standard_normal(labels.shape)
+values = build_final_values(logits, labels, np.ones(400), 100, statistic.CALIBRATION_THRESHOLDS[None])
+validation = statistic.FinalSum(1, 12, values.astype("<f4").tobytes(), 0.1)
+{}
+from padsum.learning.final import fitting
+
+print(fitting.choose_test_thresholds(validation), fitting.fit_calibration(statistic.FinalEvaluation(1, 1, validation)))
+"""
+    deletion = "del signed_job.DEFAULT_MODEL_FORMAT, statistic.get_calibration_thresholds, "
+    deletion += "statistic.FinalSum.model_format"
+    output = run_python(script.format(deletion))
+    assert "LabelCalibration" in output and output == run_python(script.format(""))
