@@ -62,7 +62,8 @@ async def attach_statistic(archive: Archive, model: GlobalModel, jobs: Mapping[s
     if not (key := model.progress.statistic_key):
         return model
     skipped_ids = {job_id for job_id, job in jobs.items() if job.history and not job.model.has_statistic}
-    for job in sorted(reversed(await archive.list_jobs()), key=lambda job: job.statistic_key != key):
+    latest_jobs = reversed(await archive.list_jobs())
+    for job in sorted(latest_jobs, key=lambda job: job.statistic_key != key):
         # The index lacks the name and the key of a job whose last checkpoint is unavailable.
         if job.job_id in skipped_ids or (job.name is not None and not is_same_statistic(job.statistic_key, key)):
             continue
