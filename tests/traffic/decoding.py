@@ -112,10 +112,11 @@ class KeyDecoder:
             yield Key(time, is_drawn, key_id, *end_ids, request.round_id, time + header.lifetimes_s[index], material)
 
 
-def decode_key_offers(report):
+def decode_key_offers(hospital_id, report):
     """Yield ((stream ID, index), key ID) for each buffered key that a KeyReport announces."""
-    for payload in report.payloads.values():
-        if payload.startswith(GRANT_PREFIX):
+    for peer_id, payload in report.payloads.items():
+        # A payload for the hospital itself is a nonce, which the leader returns.
+        if peer_id == hospital_id or payload.startswith(GRANT_PREFIX):
             continue
         message = msgspec.msgpack.decode(payload, type=LinkMessage)
         for offer in message.offers:

@@ -43,7 +43,9 @@ class Transcript:
         self.entries = {entry.entry_hash: entry for entry in (*committed, *recording.backup.entries)}
         self.entries |= {entry_hash: entry for entry_hash, (_, entry) in self.shown_entries.items()}
         self._offered_ids = dict(
-            item for report in self.list_messages(KeyReport) for item in decode_key_offers(report.body)
+            item
+            for report in self.list_messages(KeyReport)
+            for item in decode_key_offers(report.hospital_id, report.body)
         )
         self.blobs = self._collect_blobs()
         statements = (
