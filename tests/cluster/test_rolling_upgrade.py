@@ -23,7 +23,7 @@ ADVISORY = {"build": "next", "load": 0.5}
 WRITTEN_BY_DEFAULT = f"    advisory: dict = msgspec.field(default_factory=lambda: {ADVISORY})\n"
 # By file, a line and what the next build has instead.
 CHANGES = {
-    "compatibility.py": [(f"CLUSTER_VERSION = {CLUSTER_VERSION}\n", f"CLUSTER_VERSION = {NEXT_VERSION}\n")],
+    "compatibility.py": [(f"\nCLUSTER_VERSION = {CLUSTER_VERSION}\n", f"\nCLUSTER_VERSION = {NEXT_VERSION}\n")],
     "protocol/round_messages.py": [("tag=True):\n    pass\n", f"tag=True, kw_only=True):\n{WRITTEN_BY_DEFAULT}")],
     "coordinator/requests.py": [("tag=True):\n    pass\n", f"tag=True, kw_only=True):\n{WRITTEN_BY_DEFAULT}")],
     "protocol/assignments.py": [("    plan = RoundPlan(\n", f"    plan = RoundPlan(\n        advisory={ADVISORY},\n")],
