@@ -9,5 +9,6 @@ got status 200 from all three remaining dashboards. After `member replace-key` o
 Personal tokens did end, through the revoked etcd certificates, but the command did not say so.
 
 **Fix.** The retirement revokes the shared token too, and prints the same notice as `member remove`. Prometheus therefore needs a new token after a shrinking.
+For a retirement before the commit of cluster version 2, the manual advises a repeated `member remove`, which failed with "not in roster". It now accepts a retired coordinator.
 
 **Test.** `tests/operations/test_retired_coordinators.py`.

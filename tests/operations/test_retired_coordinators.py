@@ -2,7 +2,8 @@
 
 import pytest
 
-from padsum.config.dashboard_tokens import is_valid_token
+from padsum.compatibility import CLUSTER_VERSION
+from padsum.config import dashboard_tokens
 from padsum.config.federation import CoordinatorSpec, Federation
 from padsum.config.nodes import DASHBOARD_TOKEN_FILE_NAME, load_operator_config
 from padsum.errors import ConfigError
@@ -41,5 +42,19 @@ def test_its_dashboard_token_is_revoked(directory):
     shared_token = (directory / "coordinator-4" / DASHBOARD_TOKEN_FILE_NAME).read_text().strip()
     update_operator_bundle(config, signed_roster)
     arguments = shared_token, config.load_authority_certificate(), signed_roster.roster
-    assert not is_valid_token(shared_token, *arguments)
-    assert is_valid_token(config.load_dashboard_token(), *arguments)
+    assert not dashboard_tokens.is_valid_token(shared_token, *arguments)
+    assert dashboard_tokens.is_valid_token(config.load_dashboard_token(), *arguments)
+
+
+def test_removal_revokes_a_token_that_its_retirement_has_left_valid(tmp_path, monkeypatch):
+    """That was the case before the commit of cluster version 2."""
+    provision_federation(Federation(hospital_count=12, coordinator_count=5), tmp_path)
+    resizing.request_three_coordinators(authority := load_authority(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr(dashboard_tokens, "MIN_CLUSTER_VERSION", CLUSTER_VERSION + 1)
+        resizing.retire_coordinators(authority)
+    digest = dashboard_tokens.compute_token_digest(authority.dashboard_token)
+    assert not authority.read_roster().roster.is_revoked(digest)
+
+    run_command("member", "remove", tmp_path, "coordinator-4", "--offline")
+    assert authority.read_roster().roster.is_revoked(digest)

@@ -173,6 +173,9 @@ def remove_member(authority: Authority, reference: str, *, is_by_name: bool = Fa
                         "check its exact spelling and pass --by-name"
                     ) from None
                 identity = parse_identity(reference)
+            elif roster.is_retired(reference) and reference in authority.list_issued_names():
+                # Before cluster version 2, its retirement has left the dashboard token valid.
+                identity = parse_identity(reference)
             elif number is not None and int(number[1]) < roster.next_hospital_id:
                 # A repeated removal changes nothing, and lets the caller send the roster again.
                 identity = Identity("hospital", str(int(number[1])))
