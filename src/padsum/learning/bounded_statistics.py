@@ -52,6 +52,15 @@ def estimate_aucs(
     ]
 
 
+def estimate_hospital_counts(
+    values: NDArray[np.floating], deviation: float, weight: float
+) -> list[tuple[float, float]]:
+    """Return, per label, how many hospitals of `weight` have added an AUC, and the deviation of that number."""
+    heights = values[::ROW_LENGTH].tolist()
+    unit = weight * _HEIGHT / math.sqrt(len(heights))
+    return [(height / unit, deviation / unit) for height in heights]
+
+
 def compute_max_deviation(participant_count: int, label_count: int) -> float:
     """Return the noise from which a final round at full weight has no result, even if all hospitals have an AUC."""
     return participant_count * _HEIGHT / math.sqrt(label_count) / _MIN_DEVIATIONS

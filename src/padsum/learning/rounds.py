@@ -161,6 +161,10 @@ def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummar
         final_sum = replace(final_sum, model_format=7)
     if base.job.bounds_hospital_statistics:
         final_sum = replace(final_sum, is_auc_only=True, weight=bounded_statistics.get_split_weight(base.job, "test"))
+        if base.format_version >= 7 and base.kind == "test" and summary.encoding:
+            plan = encoding.decode_encoding(summary.encoding)
+            weight = plan.weight_limit / 2 if plan.weight_limit < 1 else 1.0  # As `charge_upload` gives a repeat.
+            final_sum = replace(final_sum, plan_weight=final_sum.weight * weight, honest_count=plan.honest_count)
     if base.kind == "test" and base.job.rounds == 1:
         return FinalEvaluation(0, 0, final_sum, final_sum)
     if base.kind == "test" and (final := base.final_evaluation) is not None:

@@ -94,6 +94,8 @@ async def fetch_job_results(source: ResultSource, job_reference: str | None) -> 
     rosters = [] if isinstance(source, SiteResults) else [await source.get_roster(key) for key in job.roster_indexes]
     participation, last_wall_time = Participation(model.progress), None
     participation.names.update({item.member_id: item.name for roster in rosters for item in roster.hospitals})
+    if model.job.bounds_hospital_statistics and isinstance(source, OperatorClient):
+        participation.collusion_threshold = (await source.get_status()).policy.collusion_threshold
     async for item in _iterate_applied_rounds(source, job, model.progress.last_round_id):
         roster_count = bisect.bisect(job.roster_indexes, item.entry_index)
         member_ids = rosters[roster_count - 1].hospital_ids if roster_count else ()

@@ -43,6 +43,7 @@ class FinalSum(msgspec.Struct, frozen=True):
 
     A sum of model format 2 is not `is_balanced`, and has the rows of `unbalanced`.
     With `is_auc_only`, it has those of `bounded_statistics`, which each hospital has scaled by at most `weight`.
+    From model format 7 on, a test has the plan's `honest_count`, and their `plan_weight` before the list weight.
     """
 
     round_id: int
@@ -54,6 +55,8 @@ class FinalSum(msgspec.Struct, frozen=True):
     weight: float = bounded_statistics.TEST_WEIGHT
     subgroups: SubgroupSum | None = None
     model_format: Literal[7] | msgspec.UnsetType = msgspec.UNSET  # Unset in earlier formats.
+    plan_weight: float | msgspec.UnsetType = msgspec.UNSET
+    honest_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def label_count(self) -> float:

@@ -1,17 +1,24 @@
-"""The figures of a count job, with 95% intervals for the noise."""
+"""The figures of a count job, and the hospitals behind a test AUC, with 95% intervals for the noise."""
 
 import math
 from typing import Final
 
 import msgspec
+import numpy as np
 
+from padsum.learning.bounded_statistics import estimate_hospital_counts
 from padsum.learning.counts import NoisyCount
 from padsum.learning.final.metrics import Estimate
 from padsum.learning.job import DEFAULT_DATASET_NAME
-from padsum.learning.privacy.hospital_bound import choose_count_encoding
+from padsum.learning.privacy.hospital_bound import choose_count_encoding, compute_list_weight
 from padsum.learning.progress import JobProgress
+from padsum.learning.report.participation import Participation
 
 _NORMAL_QUANTILE: Final = 1.96
+MEASURED_HOSPITALS_STATEMENT: Final = (
+    "A hospital has no AUC if it lacks a class, or if its plug-in has failed or exceeded training_s. Only its own log "
+    "says which."
+)
 
 
 class LabelCounts(msgspec.Struct, frozen=True):
@@ -50,6 +57,26 @@ def compute_counts(progress: JobProgress) -> Counts | None:
     }
     patients = totals[0] if totals else None
     return Counts(hospital_count, encoding.min_cases, rows, patients, progress.job.dataset, partial_answer)
+
+
+def compute_measured_hospitals(progress: JobProgress, participation: Participation) -> dict[str, Estimate]:
+    """Return, by label, the hospitals in a test round's mean AUC, if the round has measured nothing else."""
+    if (final := progress.final_evaluation) is None or (test := final.test) is None:
+        return {}
+    threshold, cohort_size = participation.collusion_threshold, participation.test_cohort_size
+    if threshold is None or not (test.plan_weight and test.honest_count and cohort_size):
+        return {}
+    min_participants = test.honest_count + threshold
+    weight = test.plan_weight * compute_list_weight(progress.job, "test", min_participants, cohort_size)
+    counts = estimate_hospital_counts(np.frombuffer(test.values, "<f4"), test.deviation, weight)
+    estimates = (_build_estimate(NoisyCount(*item), test.participant_count) for item in counts)
+    return dict(zip(progress.job.labels, estimates, strict=True))
+
+
+def list_measured_rows(measured_hospitals: dict[str, Estimate]) -> list[list[str]]:
+    """Return the headings, and then a row per label."""
+    rows = [[label, _format_count(item)] for label, item in measured_hospitals.items()]
+    return [["Label", "Hospitals with an AUC"], *rows]
 
 
 def _build_hospital_estimate(count: NoisyCount, hospital_count: int, max_partial_answer: float) -> Estimate:

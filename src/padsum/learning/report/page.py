@@ -17,7 +17,15 @@ from padsum.learning.job import MIN_FINAL_JOB_ROUNDS, JobSpec
 from padsum.learning.model import GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import JobProgress
-from padsum.learning.report.counts import Counts, compute_counts, describe_counts, list_count_rows
+from padsum.learning.report.counts import (
+    MEASURED_HOSPITALS_STATEMENT,
+    Counts,
+    compute_counts,
+    compute_measured_hospitals,
+    describe_counts,
+    list_count_rows,
+    list_measured_rows,
+)
 from padsum.learning.report.markup import add_element, add_table
 from padsum.learning.report.origin import JobOrigin
 from padsum.learning.report.participation import HospitalParticipation, Participation, StatisticRound
@@ -81,6 +89,7 @@ class Report(msgspec.Struct, frozen=True):
     parameter_digest: str = ""
     subgroup_metrics: SubgroupMetrics = {}
     counts: Counts | None = None
+    measured_hospitals: dict[str, Estimate] = {}
 
 
 def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
@@ -129,6 +138,7 @@ def build_job_report(
         learning_problem=find_learning_problem(progress),
         origin=origin,
         counts=compute_counts(progress),
+        measured_hospitals=compute_measured_hospitals(progress, participation),
         subgroup_metrics=compute_subgroup_results(progress),
         parameter_digest=compute_parameter_digest(model.parameters).hex() if model.job.kind == "evaluation" else "",
     )
@@ -242,6 +252,10 @@ def _add_federated_results(body: Element, progress: JobProgress, report: Report)
             for label, item in report.test_metrics.items()
         ]
         add_table(body, ["Label", "AUC within hospitals"], rows)
+        if report.measured_hospitals:
+            add_element(body, "p", MEASURED_HOSPITALS_STATEMENT)
+            headings, *count_rows = list_measured_rows(report.measured_hospitals)
+            add_table(body, headings, count_rows)
         return
     text += _BALANCED_WEIGHTING if final.test.is_balanced else _FORMAT2_WEIGHTING
     text += (

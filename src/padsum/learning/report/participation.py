@@ -31,6 +31,8 @@ class Participation:
 
     def __init__(self, progress: JobProgress) -> None:
         self.names: dict[int, str] = {}
+        self.collusion_threshold: int | None = None  # Only the running coordinators know it.
+        self.test_cohort_size = 0
         self._cohort_ids = progress.job.cohort_ids
         self._round_counts: Counter[int] = Counter()
         self._missed_counts: Counter[int] = Counter()
@@ -53,7 +55,7 @@ class Participation:
         if round_id in self._kinds:
             self._missing_ids[round_id] = missing_ids
         if self._kinds.get(round_id) == "test":
-            self._test_ids = frozenset(participant_ids)
+            self._test_ids, self.test_cohort_size = frozenset(participant_ids), len(self._select_cohort(member_ids))
 
     def list_hospitals(self) -> tuple[HospitalParticipation, ...]:
         member_counts = self._round_counts + self._missed_counts

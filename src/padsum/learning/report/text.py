@@ -6,7 +6,12 @@ from typing import Final
 
 from padsum.formatting import replace_control_characters
 from padsum.learning.final.metrics import LabelMetrics
-from padsum.learning.report.counts import describe_counts, list_count_rows
+from padsum.learning.report.counts import (
+    MEASURED_HOSPITALS_STATEMENT,
+    describe_counts,
+    list_count_rows,
+    list_measured_rows,
+)
 from padsum.learning.report.page import Report, format_estimate, iterate_subgroup_rows
 
 _LINE_LENGTH: Final = 100
@@ -31,6 +36,9 @@ def _format_federated_results(report: Report) -> str:
     else:
         round_kind = "count" if report.job.kind == "count" else "test"
         title = f"The federation has no result, since the job has had no {round_kind} round."
+    if report.measured_hospitals:
+        title += f" {MEASURED_HOSPITALS_STATEMENT}"
+        tables.append(list_measured_rows(report.measured_hospitals))
     if report.subgroup_metrics:
         tables.append(list(iterate_subgroup_rows(report.subgroup_metrics)))
     if tables and (missing_names := [name for item in report.statistic_rounds[-1:] for name in item.missing_hospitals]):
