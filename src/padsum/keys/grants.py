@@ -23,7 +23,7 @@ GRANT_PREFIX = b"\xc1"
 # A request is repeated after this long. The time doubles.
 FIRST_RETRY_S = 0.5
 # A silent holder that the round can spare is awaited for twice the time of the last answer, plus this.
-SILENCE_MARGIN_S = 1.0
+SILENCE_MARGIN_S = 0.3
 
 # The first stage follows the choice of the update, and the second that of the pads which fix its polynomial.
 Stage = Literal[0, 1]
