@@ -25,7 +25,7 @@ A row of zeros needs the tag of a pad that does not exist. The sender publishes 
 
 | Where | Cost |
 |---|---|
-| Key servers | A draw takes two round trips in turn, and up to twice as many requests. That was not timed. A server that takes seconds per call delays an upload twice as long |
+| Key servers | A draw takes two round trips in turn, and up to twice as many requests. With 14 hospitals and 2,000 parameters, unpaced, two runs gave 171,000 and 165,000 updates per hour, against 164,000 and 168,000 before. A server that takes seconds per call delays an upload twice as long |
 | Every round | 8 bytes per manifest and holder |
 | Buffered key | Two exchanges with the holders through the leader, whose relay waits up to 50 ms in each direction. A holder that fails after the plan delays the uploads by about 0.5 s, or by half of a paced round's wait for a slow site. More such holders than spares delay the round's loss by a quarter of its timeout |
 | Before the commit of cluster version 2 | A connection per draw and fetch, and no protection against a restarted key server, as in 0.5.0 |
@@ -36,6 +36,6 @@ Real processes, 14 hospitals on three cores of a busy machine, standard-only key
 |---|---|---|
 | Without grants | 126,000 | 22,500 and 22,900 |
 | A silent holder is awaited for twice the last answer's time plus 1 s | 113,000 | 13,400 twice. Later rounds awaited the hung hospital, and the buffers drew 10 MB at once; the planner's reason was not traced |
-| **Plus 0.3 s, as for a late upload** | | 20,100 |
+| **Plus 0.3 s, as for a late upload** | | 20,100 and 18,200 |
 
 **Not examined.** A resumed key server that continues a TLS connection encrypts other replies under the first run's nonces. That repeats no pad, but can weaken the secrecy of one in transit.
