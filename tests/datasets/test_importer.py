@@ -248,7 +248,14 @@ def test_label_option_cannot_rename_a_label_to_its_opposite(tmp_path, stored_nam
         check_source(tmp_path / "data.npz", create_options(label_names=label_names))
 
 
-@pytest.mark.parametrize(("old_name", "name"), [("healthy", "normal"), ("normal", "no_finding"), ("normal", "no_mass")])
+@pytest.mark.parametrize(
+    ("old_name", "name"),
+    [
+        ("healthy", "normal"),
+        *(("normal", name) for name in ("no_finding", "no_mass", "non_mass", "healthy", "negative")),
+        ("none", "grade_0"),
+    ],
+)
 def test_label_option_renames_the_normal_class(tmp_path, old_name, name):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1], label_names=[old_name, "mass"])
     report = check_source(tmp_path / "data.npz", create_options(label_names=(name, "mass")))

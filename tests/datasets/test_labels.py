@@ -33,7 +33,7 @@ def parse_labels(tmp_path):
         "filename,lung_opacity,mass\na.png,1,0\nb.png,0,\n",
         "\ufeffFile Name;Lung Opacity;MASS\r\na.png;1,0;0,00\r\nb.png;0,0;\r\n;;\r\n",
         'sep=;\n"Export, March";;\n\nfilename;mass;lung opacity\n\na.png;FALSE;TRUE\nb.png;N/A;no\n',
-        "\tfilename\tlung_opacity\tmass\t\n0\ta.png\t1E+00\t0E-01\t\n1\tb.png\t0\n",
+        "\tfilename\tlung_opacity\tmass\t\n0\ta.png\t1E+00\t0E-01\t\n1\tb.png\t0\t\n",
         'filename, lung_opacity, mass, remarks, Age\r a.png , "1", 0, "ok, twice", 1\rb.png,0,,,70\r',
         "filename,lung_opacity,mass\na.png,1,0\nfilename,lung_opacity,mass\nb.png,0,NaN",
     ],
@@ -330,3 +330,58 @@ def test_label_map_confirms_a_class_index(parse_labels, tmp_path):
     (path := tmp_path / "map.txt").write_text("source,label\nlabel,covid\n")
     content = "path,label\ncovid/a.png,0\nnormal/b.png,1\n"
     assert parse_labels(content, label_names=("covid",), label_map_path=path) == {"covid": [0, 1]}
+
+
+@pytest.mark.parametrize(
+    ("negative_name", "positive_name", "label"),
+    [
+        ("pneumonia", "normal", "healthy"),
+        ("abnormal", "healthy", "normal"),
+        ("pneumonia absent", "infiltrate", "pneumonia"),
+        ("without_pneumonia", "sick", "pneumonia"),
+        ("tb_negative", "tuberculosis", "tb"),
+        ("noncancerous", "malignant", "cancer"),
+        ("normal", "non-covid pneumonia", "pneumonia"),
+    ],
+)
+def test_class_name_that_negates_the_label_agrees_with_0(parse_labels, negative_name, positive_name, label):
+    content = f"path,label\n{negative_name}/a.png,0\n{positive_name}/b.png,1\n"
+    assert parse_labels(content, label_names=(label,)) == {label: [0, 1]}
+
+
+@pytest.mark.parametrize(
+    ("names", "label"), [(("covid_positive", "covid_negative"), "covid"), (("fractured", "not fractured"), "fracture")]
+)
+def test_class_name_that_negates_the_label_contradicts_1(parse_labels, names, label):
+    with pytest.raises(DataError, match="may number the classes"):
+        parse_labels("path,label\n{}/a.png,0\n{}/b.png,1\n".format(*names), label_names=(label,))
+
+
+@pytest.mark.parametrize(
+    ("content", "column"),
+    [
+        ("file,effusion,mass\na.png,0,0\nb.png,1\n", "mass"),
+        ("file,effusion,mass\na.png,0,0\nb.png,1\nc.png,0\n", "mass"),
+        ("file,effusion,mass\na.png,,0\nb.png,1\nc.png,0\nd.png,0,\n", "mass"),
+        ("file,effusion,mass,notes\na.png,0,0,blurred\nb.png,1,\n", "mass"),
+        ("file;age;mass\na.png;70;0\nb.png;1\n", "mass"),
+        ("file,mass,site,patient\na.png,0,A,P1\nb.png,1,P22\n", "patient"),
+        ("file,findings,split\na.png,mass,test\nb.png,test\n", "split"),
+    ],
+)
+def test_short_row_whose_last_value_fits_a_later_column_is_refused(parse_labels, content, column):
+    with pytest.raises(DataError, match=f"line 3: has . cells, but the header has .*may belong in column '{column}'"):
+        parse_labels(content)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("file,mass,notes\na.png,0,blurred\nb.png,1\nc.png\n", [0, 1, -1]),
+        ("file,mass,age,,\na.png,0,70,,\nb.png,1\n", [0, 1]),
+        ("file,findings,notes\na.png,normal,blurred\nb.png,mass\n", [0, 1]),
+        ("file,effusion,mass\na.png,,0\nb.png,1\nc.png,0\nd.png,0,1\n", [0, -1, -1, 1]),
+    ],
+)
+def test_short_row_may_omit_its_trailing_empty_cells(parse_labels, content, expected):
+    assert parse_labels(content)["mass"] == expected

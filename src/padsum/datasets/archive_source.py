@@ -199,7 +199,7 @@ def _select_labels(
         for old_name, name in zip(known_names, names, strict=True) if len(names) == label_count else ():
             if is_opposite(old_name, name):
                 raise DataError(
-                    f"--label cannot rename {old_name!r} to {name!r}, which would invert it; select among the labels "
+                    f"--label cannot rename {old_name!r} to {name!r}, which may invert it; select among the labels "
                     f"of {path}, {', '.join(known_names)}, or store other label_names"
                 )
     if not len(set(names)) == len(names) == label_count:

@@ -33,6 +33,11 @@ from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
 NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
+_NEGATING_PREFIXES: Final = "no|non|not|without|ohne|keine?"
+_NEGATING_SUFFIXES: Final = "neg|negative|absent|free"
+_NORMAL_CLASS_PATTERN: Final = re.compile(
+    rf"(.+_)?({_NEGATING_SUFFIXES}|normal|healthy|controls?|0)|({_NEGATING_PREFIXES}|normal|healthy)_.+"
+)
 OTHER_FINDINGS_ADVICE: Final = "To decide all at once, pass --other-findings negative or --other-findings missing"
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
 _DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
@@ -82,7 +87,15 @@ def is_nih_layout(table: LabelTable) -> bool:
 def is_opposite(name: str, label: str) -> bool:
     """Return whether one negates the other, or `name` means "normal" and the normalized `label` may be a finding."""
     is_normal = normalize_name(name) in NO_FINDING_NAMES and not _is_denial(label)
-    return is_normal or is_negation(name, label) or is_negation(label, name)
+    is_inverted = is_normal and not _NORMAL_CLASS_PATTERN.fullmatch(label)
+    return is_inverted or _negates_class(name, label) or _negates_class(label, name)
+
+
+def _negates_class(name: str, other_name: str) -> bool:
+    """The name of a class negates in more forms than a finding does, as "noncancerous" and "tb_negative" do."""
+    key = re.escape(get_name_key(other_name))
+    pattern = f"({_NEGATING_PREFIXES}){key}.*|ab{key}|{key}.{{0,3}}({_NEGATING_SUFFIXES})"
+    return is_negation(name, other_name) or bool(key and re.fullmatch(pattern, get_name_key(name)))
 
 
 def _is_denial(name: str) -> bool:

@@ -7,12 +7,13 @@ import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from pathlib import Path
 from typing import Final
 
 from padsum.datasets.dataset import DataError
+from padsum.datasets.label_cells import parse_code
 from padsum.datasets.names import get_name_key, normalize_name
 
 # In order of preference, without underscores.
@@ -121,7 +122,46 @@ def find_table(path: Path, key_columns: Sequence[str]) -> LabelTable | None:
         raise table.create_error(table.header_line_number, message)
     if duplicates := [name for name, count in Counter(table.columns).items() if name and count > 1]:
         raise table.create_error(table.header_line_number, f"column {duplicates[0]!r} occurs more than once")
+    _check_short_rows(table)
     return table
+
+
+def _check_short_rows(table: LabelTable) -> None:
+    """A short row may lack trailing empty cells, or an inner cell. See journal/decisions/label-tables.md."""
+    width = max(index for index, name in enumerate(table.columns) if name) + 1
+
+    def iterate_rows() -> Iterator[tuple[int, list[str]]]:
+        rows = iterate_csv_rows(table.path, table.separator, table.header_line_number)
+        return ((line_number, cells[:width]) for line_number, cells in rows if line_number > table.header_line_number)
+
+    short_count, has_empty_cell, has_empty_last_cell = 0, False, False
+    # By a column and a kind of value, the first short row whose last value may belong in that column.
+    rows_by_value: dict[tuple[int, str], tuple[int, list[str]]] = {}
+    for line_number, cells in iterate_rows():
+        has_empty_cell |= "" in cells[table.key_index :]
+        has_empty_last_cell |= not cells[-1]
+        if missing_count := width - len(cells):
+            short_count += 1
+            last_index = max(index for index, cell in enumerate(cells) if cell)
+            kind = _classify_cell(cells[last_index])
+            for index in range(last_index + 1, last_index + 1 + missing_count) if last_index > table.key_index else ():
+                rows_by_value.setdefault((index, kind), (line_number, cells))
+    omits_trailing_cells = short_count > 1 and has_empty_cell and not has_empty_last_cell
+    for _, other_cells in iterate_rows() if rows_by_value and not omits_trailing_cells else ():
+        for index, cell in enumerate(other_cells):
+            if cell and (row := rows_by_value.get((index, _classify_cell(cell)))):
+                line_number, cells = row
+                raise table.create_error(
+                    line_number,
+                    f"has {len(cells)} cells, but the header has {width}, so {next(filter(None, reversed(cells)))!r} "
+                    f"may belong in column {table.columns[index]!r}; write {table.separator!r} for each empty cell",
+                )
+
+
+@lru_cache(maxsize=4096)
+def _classify_cell(cell: str) -> str:
+    """Return a key that is equal for values such as 1 and "no", or "P7" and "P12"."""
+    return "" if parse_code(cell) is not None else re.sub(r"\d+(\.\d+)?", "0", cell.casefold())
 
 
 def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
