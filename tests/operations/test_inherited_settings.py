@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator.requests import JobInfo
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.preparation import SCHEDULE_OPTION
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations.job_list import DEFAULT_COMPARED_COUNT
@@ -44,3 +45,16 @@ async def test_count_takes_the_labels_of_the_latest_other_job_after_many_counts(
     client.list_jobs.return_value = [JobInfo(number, 0) for number in range(1, len(jobs) + 1)]
     client.get_progress.side_effect = lambda number: JobProgress(jobs[number - 1], "ab", 1)
     assert await fetch_example_job(client) == job
+
+
+@pytest.mark.parametrize("options", [{}, {"data-directory": "other"}])
+async def test_job_from_a_model_takes_the_trainer_options_that_it_omits(client, options):
+    pytest.importorskip("flwr")
+    trainer, model_options = "flower:tests.support.flower_client:scoring_client_fn", {"scale": 2, "data-directory": "."}
+    job = JobSpec(feature_count=2, trainer=trainer, parameter_count=3, privacy=NO_PRIVACY)
+    job = replace(job, tensor_roles=replace(job.tensor_roles, local=(1,)))
+    model_options |= {"feature-count": 2, "num-partitions": 12}
+    weights = Weights(replace(job, trainer_options=model_options | {SCHEDULE_OPTION: "{}"}), np.ones(3, np.float32))
+    submission = await start_job(client, replace(job, trainer_options=options), weights, (messages := []).append)
+    assert submission.model.job.trainer_options == model_options | options
+    assert any("'scale': 2" in message for message in messages)

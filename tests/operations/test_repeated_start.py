@@ -3,6 +3,9 @@
 import asyncio
 import errno
 import threading
+import time
+from contextlib import suppress
+from dataclasses import replace as replace_field
 from functools import partial
 from unittest import mock
 
@@ -22,6 +25,7 @@ from padsum.learning.weights import get_weights
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.jobs import start_job
 from padsum.operations.provision import provision_federation
+from padsum.operations.study_jobs import build_count_job
 from padsum.operations.submissions import SUBMISSIONS_DIRECTORY_NAME
 from tests.operations.test_succession import fresh_sessions
 from tests.support.learning import build_job
@@ -226,3 +230,56 @@ async def test_repeated_study_awaits_the_job_of_an_interrupted_wait(config, monk
         assert len(client.jobs) == job_count
         await call_api()
         assert len(client.jobs) == job_count + 1
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_record_of_a_study_is_from_before_its_wait(config, monkeypatch, tmp_path, is_killed):
+    """A kill leaves the records as they are during the wait. An export may replace the model's file meanwhile."""
+
+    def call_coordinators(_, call):
+        return asyncio.run_coroutine_threadsafe(call(client), loop).result()
+
+    def interrupt_wait(*_):
+        paths.extend((config.data_directory / SUBMISSIONS_DIRECTORY_NAME).iterdir())
+        if not is_killed:
+            api.save_model(replace_field(weights, parameters=weights.parameters * 2), model_path, overwrite=True)
+            raise InterruptedError
+
+    paths, weights = [], get_weights(create_model(build_job()))
+    api.save_model(weights, model_path := tmp_path / "model.safetensors")
+    monkeypatch.setattr("padsum.api.federation.call_coordinators", call_coordinators)
+    monkeypatch.setattr("padsum.api.study.wait_for_report", interrupt_wait)
+    call_api = partial(asyncio.to_thread, api.evaluate_model, config.bundle_directory, model_path, report_warning=print)
+    async with run_term(MemoryLog()) as control:
+        client, loop = LocalClient(config, control), asyncio.get_running_loop()
+        for _ in range(2):
+            for path in paths if is_killed else ():
+                path.touch()
+            with suppress(InterruptedError):
+                await call_api()
+        assert len(client.jobs) == (1 if is_killed else 2)
+
+
+@pytest.mark.parametrize(
+    ("age_s", "hospital_ids", "has_removal", "expected_number"),
+    [
+        (3600, None, False, 1),
+        (30 * 86_400, None, False, 2),
+        (3600, None, True, 2),
+        (3600, tuple(range(11)), True, 1),
+    ],
+)
+async def test_finished_study_answers_no_call_much_later_or_for_another_cohort(
+    config, age_s, hospital_ids, has_removal, expected_number
+):
+    job = replace(build_count_job(build_job(), {}), hospital_ids=hospital_ids)
+    async with run_term(MemoryLog()) as control:
+        await (client := LocalClient(config, control)).start_and_interrupt(job)
+        await client.starts[0]
+        (info,), roster = await client.list_jobs(), await client.get_roster()
+        info = replace(info, round_count=1, planned_round_count=1, roster_indexes=(1,))
+        client.list_jobs = mock.AsyncMock(return_value=[info])
+        client.get_rounds = mock.AsyncMock(return_value=[requests.RoundInfo(1, 2, time.time() - age_s, (), 0, None)])
+        current_roster = replace(roster, hospitals=roster.hospitals[: 11 if has_removal else None])
+        client.get_roster = mock.AsyncMock(side_effect=lambda index=None: roster if index else current_roster)
+        assert (await start_job(client, job, None, print)).number == expected_number

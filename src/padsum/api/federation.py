@@ -6,14 +6,13 @@ A `job` string is a job's number, ID or name. None stands for the only unfinishe
 import math
 import time
 import warnings
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
 from padsum.api.calls import PathLike, call_coordinators, check_output_path, read_results
 from padsum.api.models import save_model
-from padsum.config.nodes import load_operator_config
 from padsum.config.toml import build_table, convert_table, merge_tables
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.coordinator.requests import JobInfo, NoJobError
@@ -23,12 +22,11 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.plugins.failures import format_advice
 from padsum.learning.progress import JobProgress
-from padsum.learning.weights import Weights, load_weights
+from padsum.learning.weights import Weights
 from padsum.operations import job_list, jobs, results
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.continuation import change_job
 from padsum.operations.job_selection import select_job
-from padsum.operations.submissions import restore_job_id
 from padsum.protocol.log import JobStatus
 from padsum.replication.messages import ReplicationStatus
 
@@ -48,26 +46,22 @@ def start_job(
     report_warning: jobs.WarningCallback = warnings.warn,
 ) -> GlobalModel:
     """Sign `job`, start or queue it, and return its first version. A plug-in runs here once, for its parameters."""
+    with ExitStack() as stack:
+        return submit_job(directory, job, initial_model, report_warning, stack)
+
+
+def submit_job(
+    directory: PathLike,
+    job: JobSpec,
+    initial_model: PathLike | Weights | None,
+    report_warning: jobs.WarningCallback,
+    stack: ExitStack,
+) -> GlobalModel:
+    """Like `start_job`. Unless `stack` exits normally, the next call with these arguments returns the same job."""
     weights = initial_model if isinstance(initial_model, Weights | None) else Path(initial_model)
-    submissions: list[jobs.Submission] = []
-    try:
-        return call_coordinators(
-            directory,
-            lambda client: jobs.start_job(client, job, weights, report_warning, report_submission=submissions.append),
-        ).model
-    except BaseException:
-        # The caller does not learn of a job that has started, so a repetition must find it.
-        for submission in submissions:
-            record_interruption(directory, job, initial_model, submission.model.job_id)
-        raise
-
-
-def record_interruption(
-    directory: PathLike, job: JobSpec, initial_model: PathLike | Weights | None, job_id: str
-) -> None:
-    """Make the next `start_job` with these arguments return `job_id`, unless that is stopped."""
-    weights = initial_model if isinstance(initial_model, Weights | None) else load_weights(Path(initial_model))
-    restore_job_id(load_operator_config(Path(directory)), job, weights, job_id)
+    return call_coordinators(
+        directory, lambda client: jobs.start_job(client, job, weights, report_warning, caller_stack=stack)
+    ).model
 
 
 def list_jobs(directory: PathLike, compared_count: int = job_list.DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:

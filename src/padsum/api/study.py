@@ -3,11 +3,11 @@
 import math
 import time
 import warnings
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any, Final, cast
 
 from padsum.api.calls import PathLike, call_coordinators
-from padsum.api.federation import build_job, record_interruption, start_job, stop_job, wait_for_job
+from padsum.api.federation import build_job, stop_job, submit_job, wait_for_job
 from padsum.api.models import load_model
 from padsum.api.reports import build_report
 from padsum.config.toml import build_table
@@ -84,13 +84,14 @@ def _run_study(
     prevalence: Prevalence = None,
 ) -> "Report":
     """The caller never gets the job's ID, so a repetition of a call without a result must await the same job."""
-    job_id = start_job(directory, job, model, report_warning).job_id
-    try:
-        return wait_for_report(directory, job_id, timeout_s, prevalence)
-    except BaseException as error:
-        if isinstance(error, CoordinatorsUnavailableError) or not isinstance(error, PadsumError):
-            record_interruption(directory, job, model, job_id)
-        raise
+    with ExitStack() as stack:
+        job_id = submit_job(directory, job, model, report_warning, stack).job_id
+        try:
+            return wait_for_report(directory, job_id, timeout_s, prevalence)
+        except PadsumError as error:
+            if not isinstance(error, CoordinatorsUnavailableError):
+                stack.close()  # The error is the job's result.
+            raise
 
 
 def wait_for_report(directory: PathLike, job_id: str, timeout_s: float, prevalence: Prevalence = None) -> "Report":

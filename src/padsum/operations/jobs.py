@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,14 +39,14 @@ from padsum.learning.model import (
 )
 from padsum.learning.plugins.failures import can_detect_failures
 from padsum.learning.plugins.prediction import open_plugin
-from padsum.learning.plugins.preparation import prepare_job, set_default_duration, set_partition_count
+from padsum.learning.plugins.preparation import SCHEDULE_OPTION, prepare_job, set_default_duration, set_partition_count
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import Weights, load_weights
 from padsum.operations.client import LEADER_RETRY_S, REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.results import fetch_progress
-from padsum.operations.study_jobs import check_measurable
+from padsum.operations.study_jobs import check_measurable, is_outdated_study
 from padsum.operations.submissions import reserve_job_id
 from padsum.operations.update_records import record_update
 from padsum.protocol.errors import ProtocolError
@@ -71,39 +72,43 @@ async def start_job(
     report_warning: WarningCallback,
     is_dry_run: bool = False,
     report_submission: Callable[[Submission], object] = lambda _: None,
+    caller_stack: contextlib.ExitStack | None = None,
 ) -> Submission:
     """Sign `job`, and start or queue it. A plug-in trainer runs here once, for its parameters.
 
-    If an interrupted call with these arguments has started a job that is not stopped, return that one instead.
-    A call counts as interrupted until `report_submission` has returned.
+    If an interrupted call with these arguments has started a job that is neither stopped nor outdated, return it.
+    A call counts as interrupted until `report_submission` has returned, and `caller_stack` has exited normally.
     Concurrent calls may share `client`. With `is_dry_run`, the leader only checks the job.
     """
 
-    async def send_job(job_id: str) -> Submission:
-        report_submission(submission := await _send_job(client, job, initial_model, report_warning, is_dry_run, job_id))
+    def confirm_submission(submission: Submission, stack: contextlib.ExitStack) -> Submission:
+        report_submission(submission)
+        if caller_stack is not None:
+            caller_stack.push(stack.pop_all())
         return submission
 
+    weights, source = await asyncio.to_thread(_load_initial_model, initial_model)
+    send_job = partial(_send_job, client, job, weights, source, report_warning, is_dry_run)
     if is_dry_run:
-        return await send_job(generate_job_id())
-    weights, _ = await asyncio.to_thread(_load_initial_model, initial_model)
+        return confirm_submission(await send_job(generate_job_id()), contextlib.ExitStack())
     while True:
-        with reserve_job_id(client.config, job, weights, report_warning) as (job_id, is_repeated):
+        with contextlib.ExitStack() as stack:
+            job_id, is_repeated = stack.enter_context(reserve_job_id(client.config, job, weights, report_warning))
             if not is_repeated:
-                return await send_job(job_id)
+                return confirm_submission(await send_job(job_id), stack)
             if (info := await _find_job(client, job_id, 0)) is None:
                 try:
-                    return await send_job(job_id)
+                    return confirm_submission(await send_job(job_id), stack)
                 except JobStateError as error:
                     if job_id not in str(error):
                         raise
                 # The leader knows the ID from a commit that is in progress, or from a log that a recovery has lost.
                 info = await _find_job(client, job_id, REQUEST_TIMEOUT_S)
-            if info is not None and info.status != "stopped":
+            if info is not None and info.status != "stopped" and not await is_outdated_study(client, job, info):
                 report_warning(f"An interrupted command has already started this job as number {info.number}.")
                 stored = await client.get_model(None, info.number)
                 model = await asyncio.to_thread(load_model, stored.model)
-                report_submission(submission := Submission(model, info.number, info.status == "queued", []))
-                return submission
+                return confirm_submission(Submission(model, info.number, info.status == "queued", []), stack)
         if info is None:
             raise JobStateError(
                 f"an interrupted command has sent this job as job_id={job_id}, which the leader does not list; "
@@ -123,14 +128,15 @@ async def _find_job(client: OperatorClient, job_id: str, timeout_s: float) -> Jo
 async def _send_job(
     client: OperatorClient,
     job: JobSpec,
-    initial_model: Path | Weights | None,
+    weights: Weights | None,
+    source: str,
     report_warning: WarningCallback,
     is_dry_run: bool,
     job_id: str,
 ) -> Submission:
     signer = client.config.load_signer()
     roster = await client.get_roster()
-    weights, source = await asyncio.to_thread(_load_initial_model, initial_model)
+    job = _inherit_trainer_options(job, weights, source, report_warning)
     job = _remove_outgrown_partition_count(job, weights, job.hospital_ids or roster.hospital_ids)
     job = set_partition_count(set_default_label_policy(job), roster.next_hospital_id)
     check_measurable(job, len(job.hospital_ids or roster.hospitals))
@@ -139,7 +145,7 @@ async def _send_job(
     if job.has_plugin and job.privacy.enabled:
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job = _record_initial_privacy(job, weights, source, roster.cluster_version, report_warning)
-    job, parameters = await asyncio.to_thread(_load_initial_parameters, job, initial_model)
+    job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights, source)
     schedule = JobSchedule(**get_schedule_keys(job))
     while True:
         number = 1 if is_dry_run else await client.reserve_job_number()
@@ -154,6 +160,19 @@ async def _send_job(
         report_warning(warning)
     model = await asyncio.to_thread(load_model, started.model) if started.model else model
     return Submission(model, number, started.status == "queued", started.notes)
+
+
+def _inherit_trainer_options(
+    job: JobSpec, weights: Weights | None, source: str, report_warning: WarningCallback
+) -> JobSpec:
+    """A plug-in's options can decide what its parameters mean, so those that `job` omits are the model's."""
+    if weights is None or not job.has_plugin or job.trainer != weights.job.trainer:
+        return job
+    omitted_keys = job.trainer_options.keys() | {SCHEDULE_OPTION}  # `prepare_job` records the schedule anew.
+    options = {key: value for key, value in weights.job.trainer_options.items() if key not in omitted_keys}
+    if options:
+        report_warning(f"The job takes trainer_options {options} from {source}.")
+    return replace(job, trainer_options=options | job.trainer_options)
 
 
 def _remove_outgrown_partition_count(job: JobSpec, weights: Weights | None, cohort_ids: Collection[int]) -> JobSpec:
@@ -320,9 +339,9 @@ def _record_initial_privacy(
     return replace(job, shares_unprotected_model=True)
 
 
-def _load_initial_parameters(job: JobSpec, initial_model: Path | Weights | None) -> tuple[JobSpec, FloatArray | None]:
+def _load_initial_parameters(job: JobSpec, weights: Weights | None, source: str) -> tuple[JobSpec, FloatArray | None]:
     """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
-    (weights, source), parameters = _load_initial_model(initial_model), None
+    parameters = None
     job = replace(job, tensors=() if weights is None or job.has_flower_client else weights.job.tensors)
     if job.kind == "training":
         # Training may continue with changed code. An evaluation is about the code that the model was trained with.

@@ -1,11 +1,13 @@
 """Jobs that measure and do not train: their settings, and the refusals that keep them from running."""
 
 import math
+import time
 from typing import Final
 
 from msgspec.structs import replace
 
 from padsum.config.toml import Table, build_table, convert_table, merge_tables
+from padsum.coordinator.requests import JobInfo
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.names import normalize_name
 from padsum.errors import ConfigError
@@ -19,6 +21,8 @@ from padsum.learning.weights import Weights
 from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
 
+# A repeated call gets the result of an interrupted one after a long weekend. Later, the sites may have other records.
+MAX_RESULT_AGE_S: Final = 4 * 86_400
 # These decide a model's scores.
 _MODEL_KEYS: Final = (
     "backbone",
@@ -60,6 +64,17 @@ def build_count_job(example_job: JobSpec, settings: Table) -> JobSpec:
     table |= {"name": "count", "min_cases": DEFAULT_MIN_CASES, "feature_count": 1, "parameter_count": 1}
     job = _build_job("count", table, settings)
     return replace(job, labels=tuple(map(normalize_name, job.labels)))
+
+
+async def is_outdated_study(client: OperatorClient, job: JobSpec, info: JobInfo) -> bool:
+    """Return whether the result of the study `info`, which has the settings `job`, is old or of other hospitals."""
+    if job.kind == "training" or not info.is_finished:
+        return False
+    rounds = await client.get_rounds(1, info.version_index + 1, info.number)
+    if not rounds or time.time() - rounds[0].wall_time > MAX_RESULT_AGE_S:
+        return True
+    earlier_ids, current_ids = [(await client.get_roster(key)).hospital_ids for key in (info.roster_indexes[-1], None)]
+    return any(job.hospital_ids is None or key in job.hospital_ids for key in earlier_ids ^ current_ids)
 
 
 async def fetch_example_job(client: OperatorClient) -> JobSpec:

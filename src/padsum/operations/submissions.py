@@ -1,4 +1,4 @@
-"""The IDs of jobs whose start has got no reply. A repetition sends the same ID, so it spends no second budget."""
+"""The IDs of jobs whose caller has got no reply. A repetition sends the same ID, so it spends no second budget."""
 
 import contextlib
 import fcntl
@@ -54,15 +54,6 @@ def reserve_job_id(
                 path.unlink(missing_ok=True)
             raise
         path.unlink(missing_ok=True)
-        sync_directory(directory)
-
-
-def restore_job_id(config: OperatorConfig, job: JobSpec, weights: Weights | None, job_id: str) -> None:
-    """Record `job_id` again for a call that is interrupted after `reserve_job_id`, which warns if it cannot write."""
-    with contextlib.suppress(ConfigError, OSError):
-        _check_owner(config)
-        directory = config.data_directory / SUBMISSIONS_DIRECTORY_NAME
-        (directory / f"{_compute_record_name(job, weights)}.{job_id}").touch()
         sync_directory(directory)
 
 

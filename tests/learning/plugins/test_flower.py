@@ -13,7 +13,7 @@ from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError, create_context
-from padsum.learning.weights import get_weights, serialize_weights
+from padsum.learning.weights import get_weights, load_weights, serialize_weights
 from padsum.operations import jobs
 
 pytest.importorskip("flwr")
@@ -220,7 +220,7 @@ def test_positive_biases_keep_their_sign_even_if_the_initial_model_marks_them(co
     monkeypatch.setattr(
         jobs, "open_plugin", lambda job, _: nullcontext(create_flower_trainer(client, create_context(job)))
     )
-    job, _ = jobs._load_initial_parameters(model.job, path)
+    job, _ = jobs._load_initial_parameters(model.job, load_weights(path), "")
     assert list_rectified_indices(client, replace(context, tensors=job.tensors)) == []
 
 
@@ -231,12 +231,12 @@ def test_new_job_accepts_an_initial_model_with_guessed_variances(context, tmp_pa
         tensor_roles=TensorRoles(local=(1,)),
     )
     (tmp_path / "0.npz").write_bytes((tmp_path / "7.npz").read_bytes())
-    job, parameters = jobs._load_initial_parameters(job, None)
+    job, parameters = jobs._load_initial_parameters(job, None, "")
     tensors = tuple(msgspec.structs.replace(layout, is_variance=True) for layout in job.tensors)
     model = create_model(msgspec.structs.replace(job, tensors=tensors), parameters)
     (path := tmp_path / "model.safetensors").write_bytes(serialize_weights(get_weights(model)))
     undeclared_job = msgspec.structs.replace(job, tensor_roles=TensorRoles())
-    assert jobs._load_initial_parameters(undeclared_job, path)[0] == job
+    assert jobs._load_initial_parameters(undeclared_job, load_weights(path), "")[0] == job
 
 
 def test_client_without_layers_or_names_gets_no_negative_variance(context):

@@ -84,10 +84,10 @@ def test_only_a_private_training_job_needs_the_same_loss_everywhere(build_loss):
 def test_changed_code_may_continue_training_but_not_evaluate(monkeypatch):
     weights, factory = Weights(*start_job(JOB)), partial(create_module, transform=torch.tanh)
     monkeypatch.setattr(jobs, "open_plugin", lambda job, _: nullcontext(ModuleTrainer(factory, create_context(job))))
-    job, _ = jobs._load_initial_parameters(JOB, weights)
+    job, _ = jobs._load_initial_parameters(JOB, weights, "")
     assert load_at_site(job, factory) == job.tensors != weights.job.tensors
     with pytest.raises(TrainerError, match="computes other outputs"):
-        jobs._load_initial_parameters(build_evaluation_job(weights, {"trainer": TRAINER}), weights)
+        jobs._load_initial_parameters(build_evaluation_job(weights, {"trainer": TRAINER}), weights, "")
 
 
 def test_job_of_cluster_version_1_has_no_field_that_the_previous_release_refuses():

@@ -9,7 +9,7 @@ from padsum.learning.job import JobSpec, remove_fingerprint
 from padsum.learning.plugins.prediction import open_plugin, open_predictor
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError, create_context
-from padsum.learning.weights import Weights, serialize_weights
+from padsum.learning.weights import Weights, load_weights, serialize_weights
 from padsum.operations import jobs
 from tests.support.learning import FEATURE_COUNT, build_examples, build_job
 
@@ -375,12 +375,12 @@ def test_job_that_starts_from_a_model_without_a_fingerprint_gets_one(tmp_path, m
         return nullcontext(ModuleTrainer(lambda _: model, create_context(job)))
 
     monkeypatch.setattr(jobs, "open_plugin", open_module)
-    job, parameters = jobs._load_initial_parameters(build_job(3, trainer="torch:model.py:create"), None)
+    job, parameters = jobs._load_initial_parameters(build_job(3, trainer="torch:model.py:create"), None, "")
     released_job = msgspec.structs.replace(
         job, tensors=remove_fingerprint(job.tensors), parameter_count=len(parameters)
     )
     (path := tmp_path / "model.safetensors").write_bytes(serialize_weights(Weights(released_job, parameters)))
-    assert jobs._load_initial_parameters(job, path)[0].tensors == job.tensors != released_job.tensors
+    assert jobs._load_initial_parameters(job, load_weights(path), "")[0].tensors == job.tensors != released_job.tensors
     hospital = ModuleTrainer(
         lambda _: create_frozen_model("buffer", torch.eye(FEATURE_COUNT)), create_context(released_job, 0)
     )
