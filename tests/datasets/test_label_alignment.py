@@ -2,14 +2,20 @@
 
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
 from padsum import api
+from padsum.cli.main import create_app
 from padsum.datasets.dataset import get_job_fields
 from padsum.datasets.label_alignment import align_counted_labels, align_labels, find_further_indices
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.summary import describe_dataset
+from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
+from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.model import create_model
+from padsum.learning.plugins.prediction import align_dataset, create_predictor
+from padsum.learning.weights import get_weights
 from tests.support.images import write_images
 from tests.support.learning import build_contributor
 
@@ -134,3 +140,22 @@ def test_translation_of_normal_is_not_reported_as_a_further_finding(tmp_path):
 @pytest.mark.parametrize("other_cell", ["mass", "normal"])
 def test_uncertain_negation_rules_out_no_finding(tmp_path, other_cell):
     assert align_cells(tmp_path, ["no mass?", "no mass", other_cell], ("mass",))[:2] == [[-1], [0]]
+
+
+@pytest.mark.parametrize("labels", [("mass",), JOB_LABELS])
+def test_exported_model_is_measured_on_the_rows_that_a_job_reads(tmp_path, labels):
+    cells = ["mass", "normal", "pneumothorax"] * 4
+    dataset, _ = import_cells(tmp_path, cells, absent="negative")
+    weights = get_weights(create_model(api.build_job(**get_job_fields(dataset) | {"labels": labels})))
+    api.save_model(weights, path := tmp_path / "model.safetensors")
+    examples = align_labels(dataset, labels).train
+    expected = compute_exact_auc(create_predictor(weights, None)(examples.features), examples.labels)[0]
+    result = CliRunner().invoke(create_app(), ["predict", str(path), str(tmp_path / "dataset")])
+    assert f"mass,{expected:.4f},undefined,undefined" in result.output
+    assert list(api.build_report(path, data=tmp_path / "dataset").local_metrics) == list(labels)
+
+
+def test_exported_model_is_not_measured_on_undeclared_labels(tmp_path):
+    dataset, _ = import_cells(tmp_path, ["mass", "normal"])
+    with pytest.raises(PadsumError, match="--absent negative"):
+        align_dataset(api.build_job(**get_job_fields(dataset) | {"labels": JOB_LABELS}), dataset)

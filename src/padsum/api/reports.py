@@ -9,7 +9,7 @@ from padsum.api.calls import PathLike, check_output_path, read_results
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import ConfigError
 from padsum.learning.assumptions import Prevalence, resolve_prevalences
-from padsum.learning.plugins.prediction import check_dataset, open_predictor
+from padsum.learning.plugins.prediction import align_dataset, open_predictor
 from padsum.learning.trainer import select_inputs
 from padsum.learning.weights import Weights, get_tested_weights, load_weights
 from padsum.operations.results import fetch_job_results
@@ -59,7 +59,7 @@ def compute_local_metrics(
 ) -> dict[str, "LabelMetrics | None"]:
     from padsum.learning.final.metrics import compute_exact_metrics
 
-    check_dataset(weights.job, dataset)
+    dataset = align_dataset(weights.job, dataset)
     if not len(dataset.test):
         return dict.fromkeys(weights.job.labels)
     logits, stated = (

@@ -80,11 +80,10 @@ def _escape_path(path: str) -> str:
 def _print_auc(job: "JobSpec", predict: "Predictor", directory: Path) -> None:
     from padsum.datasets.dataset import load_dataset
     from padsum.learning.evaluation import compute_exact_auc
-    from padsum.learning.plugins.prediction import check_dataset
+    from padsum.learning.plugins.prediction import align_dataset
     from padsum.learning.trainer import select_inputs
 
-    dataset = load_dataset(directory)
-    check_dataset(job, dataset)
+    dataset = align_dataset(job, load_dataset(directory))
     columns = [
         compute_exact_auc(predict(select_inputs(job, examples)), examples.labels)
         if len(examples)

@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
+from padsum.datasets.label_alignment import align_labels, declare_own_labels, describe_dropped_label
+from padsum.datasets.policy import describe_undeclared_labels, has_labels_from_records
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning.admission import get_data_fields
 from padsum.learning.calibration import convert_to_logits
@@ -65,7 +67,16 @@ def check_trainer_path(job: JobSpec, trainer_path: str | None) -> str:
     return trainer_path
 
 
-def check_dataset(job: JobSpec, dataset: Dataset) -> None:
+def align_dataset(job: JobSpec, dataset: Dataset) -> Dataset:
+    """Return `dataset` with the labels of `job`, as a hospital reads it. Raise if it does not fit the model."""
+    if has_labels_from_records(dataset.selection) and dataset.label_names != job.labels:
+        dataset = declare_own_labels(dataset)
+        if problem := describe_undeclared_labels(dataset.selection, job.labels):
+            raise PadsumError(f"the model has the labels {list(job.labels)}, but the data set {problem}")
+        if problem := describe_dropped_label(dataset, job.labels):
+            raise PadsumError(problem)
+        dataset = align_labels(dataset, job.labels)
     for name, value in get_data_fields(job, dataset).items():
         if value != getattr(job, name):
             raise PadsumError(f"{name}={value!r} differs from the model's {getattr(job, name)!r}")
+    return dataset
