@@ -17,6 +17,7 @@ from flwr.common import Context, Message, RecordDict
 from flwr.common.config import flatten_dict
 from flwr.server import Grid
 
+from padsum.learning.plugins.module_cache import find_project_file, read_source
 from padsum.learning.trainer import PluginSetupError, TrainerError
 
 _NODE_COUNT: Final = 1000  # A strategy waits until its `min_available_nodes` have connected.
@@ -45,11 +46,11 @@ class FlowerProject:
 
 def read_project(source_path: Path) -> FlowerProject:
     """Read the nearest `pyproject.toml` above `source_path`. Without one, the project is empty."""
-    paths = (directory / "pyproject.toml" for directory in source_path.parents)
-    if (path := next(filter(Path.is_file, paths), None)) is None:
+    if (path := find_project_file(source_path)) is None:
         return FlowerProject()
     try:
-        table = tomllib.loads(path.read_text("utf-8-sig")).get("tool", {}).get("flwr", {}).get("app", {})
+        text = read_source(path).decode("utf-8-sig")
+        table = tomllib.loads(text).get("tool", {}).get("flwr", {}).get("app", {})
         return FlowerProject(flatten_dict(table.get("config", {})), table.get("components", {}).get("serverapp"))
     except (AttributeError, OSError, ValueError) as error:
         raise PluginSetupError(f"cannot read [tool.flwr.app] in {path}: {error}") from error

@@ -76,6 +76,8 @@ class PluginHost:
                 raise TrainerError(f"job_id={progress.job_id} has ended")
             memory = self._memories.get(progress.job_id) or PluginMemory()
             if is_new := progress.job_id not in self._plugins:
+                if job.has_opaque_plugin and progress.job_id not in self._memories:  # Later, its sources are pinned.
+                    check_installation(job.trainer)
                 self._plugins[progress.job_id] = self._create_plugin(job, memory)
             plugin = self._plugins[progress.job_id]
         if isinstance(plugin, DeadlineTrainer):
@@ -133,8 +135,6 @@ class PluginHost:
             self._closing_threads[-1].start()
 
     def _create_plugin(self, job: JobSpec, memory: PluginMemory) -> HostedPlugin:
-        if job.has_opaque_plugin:
-            check_installation(job.trainer)
         settings = self._settings
         context = dataclasses.replace(create_context(job, self._hospital_id), device=settings.device)
         process_type = PrivateModuleTrainer if job.has_module and job.privacy.enabled else IsolatedTrainer

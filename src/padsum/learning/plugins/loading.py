@@ -13,6 +13,7 @@ import numpy as np
 
 from padsum.formatting import format_missing_extra
 from padsum.learning.job import FLOWER_PREFIX, MODULE_PREFIX, is_module_path
+from padsum.learning.plugins.module_cache import find_project_file, has_source, resolve_source
 from padsum.learning.trainer import Plugin, PluginSetupError, Trainer, TrainerContext, TrainerError
 
 
@@ -72,7 +73,7 @@ def _import_attribute(import_path: str) -> tuple[ModuleType, Any]:
     if not module_name or not attribute_name.isidentifier():
         raise PluginSetupError("an import path has the form MODULE:NAME or FILE.py:NAME")
     is_file = module_name.endswith(".py")
-    module = _import_file(Path(module_name).expanduser().resolve()) if is_file else importlib.import_module(module_name)
+    module = _import_file(Path(module_name).expanduser()) if is_file else importlib.import_module(module_name)
     if not hasattr(module, attribute_name):
         raise PluginSetupError(f"{module_name} does not define {attribute_name}")
     return module, getattr(module, attribute_name)
@@ -80,14 +81,15 @@ def _import_attribute(import_path: str) -> tuple[ModuleType, Any]:
 
 def _import_file(path: Path) -> ModuleType:
     """The file can import the modules next to it, as a script can, and its own package, as under Flower."""
-    if not path.is_file():
+    if not has_source(path := resolve_source(path)):
         raise PluginSetupError(f"{path} does not exist")
-    packages = list(takewhile(lambda item: item.name.isidentifier() and (item / "__init__.py").is_file(), path.parents))
+    packages = list(takewhile(lambda item: item.name.isidentifier() and has_source(item / "__init__.py"), path.parents))
     if packages and PathFinder.find_spec(packages[-1].name, [str(path.parent)]):
         packages = []  # A module next to the file has the package's name.
     sys.path[:0] = map(str, (path.parent, path.parents[len(packages)]))
     # A Flower project's package needs no __init__.py.
-    sys.path += [str(item) for item in path.parents if (item / "pyproject.toml").is_file()][:1]
+    if project_path := find_project_file(path):
+        sys.path.append(str(project_path.parent))
     module = importlib.import_module(".".join([*(item.name for item in reversed(packages)), path.stem]))
     if Path(module.__file__ or "") != path:
         raise PluginSetupError(f"{path} has the same name as the module {module.__file__}; rename it")
