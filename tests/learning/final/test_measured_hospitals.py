@@ -7,7 +7,7 @@ import pytest
 
 from padsum import api
 from padsum.learning import simulation
-from padsum.learning.job import PrivacySettings
+from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.report.page import build_job_report, render_page
 from padsum.learning.report.participation import Participation
@@ -22,7 +22,7 @@ MODEL = create_model(JOB)
 EVALUATION_JOB = build_evaluation_job(get_weights(MODEL), {"privacy": {"epsilon": 20, "hospital_level": "vector"}})
 
 
-def build_report(job, measured_count, margin_count=3, is_repeated=False):
+def build_report(job, measured_count, margin_count=3, abandoned_count=0):
     dataset, model = build_dataset(60, 2), create_model(job, MODEL.parameters)
     empty_dataset = dataclasses.replace(dataset, test=dataset.test.select_rows(np.arange(0)))
     datasets = [dataset if key < measured_count else empty_dataset for key in HOSPITAL_IDS]
@@ -31,7 +31,7 @@ def build_report(job, measured_count, margin_count=3, is_repeated=False):
         simulation.Participation(0, margin_count=margin_count),
     )
     with seed_noise(np.random.default_rng(0)):
-        for site in sites if is_repeated else ():
+        for site in sites * abandoned_count:
             site.encode(site.compute(model), model)
         *_, last_round = simulation.simulate_rounds(model, sites, options)
     participation = Participation(progress := last_round.model.progress)
@@ -53,6 +53,15 @@ def test_report_has_the_number_of_hospitals_with_an_auc(job, margin_count, measu
 
 
 def test_number_holds_at_the_lower_weight_of_a_repeated_round():
-    report = build_report(EVALUATION_JOB, 32, is_repeated=True)
+    report = build_report(EVALUATION_JOB, 32, abandoned_count=1)
     assert report.progress.final_evaluation.test.plan_weight < 0.5
     assert [item.low <= 32 <= item.high < item.low + 14 for item in report.measured_hospitals.values()] == [True] * 2
+
+
+@pytest.mark.parametrize("abandoned_count", [0, 1, 2])
+def test_interval_holds_after_abandoned_rounds_without_a_hospital_level(abandoned_count, monkeypatch):
+    """Only an opaque plug-in's job has both this statistic and no hospital level."""
+    monkeypatch.setattr(JobSpec, "bounds_hospital_statistics", property(lambda job: job.privacy.enabled))
+    job = build_evaluation_job(get_weights(MODEL), {"privacy": {"epsilon": 20, "hospital_level": "off"}})
+    report = build_report(job, 32, abandoned_count=abandoned_count)
+    assert [12 < item.low <= 32 <= item.high for item in report.measured_hospitals.values()] == [True] * 2

@@ -69,8 +69,19 @@ def compute_measured_hospitals(progress: JobProgress, participation: Participati
     min_participants = test.honest_count + threshold
     weight = test.plan_weight * compute_list_weight(progress.job, "test", min_participants, cohort_size)
     counts = estimate_hospital_counts(np.frombuffer(test.values, "<f4"), test.deviation, weight)
-    estimates = (_build_estimate(NoisyCount(*item), test.participant_count) for item in counts)
-    return dict(zip(progress.job.labels, estimates, strict=True))
+    factors = 1.0, 1.0
+    if progress.job.hospital_level == "off":
+        # After an abandoned attempt, which the model need not know, a weight may be only half of the plan's limit.
+        factors = (0.5, 1.0) if test.plan_weight < test.weight else (1.0, 2.0)
+
+    def build_estimate(value: float, deviation: float) -> Estimate:
+        lowest, central, highest = (
+            _build_estimate(NoisyCount(value * factor, deviation * factor), test.participant_count)
+            for factor in (factors[0], 1.0, factors[1])
+        )
+        return Estimate(central.value, lowest.low, highest.high)
+
+    return {label: build_estimate(*item) for label, item in zip(progress.job.labels, counts, strict=True)}
 
 
 def list_measured_rows(measured_hospitals: dict[str, Estimate]) -> list[list[str]]:
