@@ -10,6 +10,7 @@ import fcntl
 import os
 import shutil
 import tempfile
+import time
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -22,6 +23,7 @@ import msgspec
 
 from padsum.errors import ConfigError, PadsumError
 
+LOCK_POLL_INTERVAL_S = 0.02
 TEMPORARY_PREFIX = ".padsum-"
 TEMPORARY_SUFFIX = ".tmp"
 CHECKSUM_KEY = "checksum"
@@ -247,14 +249,21 @@ def lock_directory(directory: Path) -> Iterator[None]:
 
 
 @contextmanager
-def hold_lock(directory: Path, *, is_blocking: bool = False) -> Iterator[None]:
-    """Hold an exclusive lock on `directory`. The lock needs no disk space and ends with the process."""
+def hold_lock(directory: Path, *, timeout_s: float = 0.0) -> Iterator[None]:
+    """Hold an exclusive lock on `directory`. The lock needs no disk space and ends with the process.
+
+    Raise PadsumError if another process or thread still holds it after `timeout_s`.
+    """
+    deadline = time.monotonic() + timeout_s
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
-        except BlockingIOError:
-            raise PadsumError(f"directory={directory} is in use by another process") from None
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            if time.monotonic() >= deadline:
+                raise PadsumError(f"directory={directory} is in use by another process")
+            time.sleep(LOCK_POLL_INTERVAL_S)
         yield
     finally:
         os.close(descriptor)

@@ -26,6 +26,9 @@ from padsum.transport.pem import format_time, read_certificate
 from padsum.transport.sessions import get_applied_roster
 from padsum.transport.tls import Credentials
 
+# A coordinator installs a roster from two threads, for itself and for etcd, and a command may do so at the same time.
+LOCK_TIMEOUT_S = 3.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -133,7 +136,7 @@ def install_trust(config: NodeConfig, signed_roster: SignedRoster) -> bool:
     roster_path = config.bundle_directory / ROSTER_FILE_NAME
     if not _is_applicable(config, signed_roster) or not list_changes():
         return False
-    with hold_lock(config.bundle_directory):
+    with hold_lock(config.bundle_directory, timeout_s=LOCK_TIMEOUT_S):
         for path, content in list_changes().items():
             write_durably(path, content)
     return True

@@ -4,6 +4,7 @@ The files are written to a staging directory, whose rename is the commit point, 
 After a crash, the next command discards an uncommitted change and completes a committed one.
 """
 
+import math
 import os
 import shutil
 from collections.abc import Iterator
@@ -116,7 +117,7 @@ def complete_transaction(directory: Path) -> None:
     """Complete a transaction that was interrupted after its commit point. This needs no free space."""
     if path_exists(directory / COMMITTED_DIRECTORY_NAME):
         # A command that still runs is only moving its files, and releases the lock after that.
-        with hold_lock(directory, is_blocking=True):
+        with hold_lock(directory, timeout_s=math.inf):
             _move_committed_files(directory)
 
 
