@@ -42,6 +42,19 @@ class DaemonLoop(uvloop.Loop):
         self._calls.put((future := self.create_future(), function, arguments))
         return future
 
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        """Ignore the write of a TLS handshake's last message to a socket that a cancellation has closed.
+
+        If `create_connection` is cancelled as its handshake ends, uvloop closes the socket without telling its TLS
+        layer. The caller gets the cancellation, and never has the connection.
+        """
+        error, transport = context.get("exception"), context.get("transport")
+        is_closed_handle = isinstance(error, RuntimeError) and str(error).endswith(
+            f"{transport!r}; the handler is closed"
+        )
+        if not (is_closed_handle and context.get("message") == "Fatal error on SSL protocol"):
+            super().call_exception_handler(context)
+
     def close(self) -> None:
         for _ in range(self._worker_count):
             self._calls.put(None)
