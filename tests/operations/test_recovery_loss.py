@@ -1,3 +1,5 @@
+import pytest
+
 from padsum.coordinator.requests import JobInfo, JobOutcome, LogSummary
 from padsum.operations.recovery import RecoveryPlan, describe_loss
 from padsum.protocol.log import Entry, JobChanged, RoundSaved
@@ -32,12 +34,20 @@ def test_lost_pause_does_not_hide_a_round_that_another_hospital_holds():
     assert "Hospitals have seen round 140" in describe_unknown_entries(PAUSE_ENTRY, round_entry)
 
 
-def test_loss_of_a_job_warns_of_the_feature_statistic_unless_a_remaining_model_has_it():
+def test_loss_of_a_job_warns_of_the_feature_statistic_since_its_backbone_is_unknown():
+    kept = JobOutcome(JobInfo(1, 0.0, statistic_key="builtin-v1/576"), False, has_statistic=True)
     assert "train unwhitened" in describe_unknown_entries(job_ids=["a1"])
-    assert "train unwhitened" not in describe_unknown_entries(
-        job_ids=["a1"], outcomes=[JobOutcome(JobInfo(1, 0.0), False, has_statistic=True)]
-    )
+    assert "train unwhitened" in describe_unknown_entries(job_ids=["a1"], outcomes=[kept])
+    assert "train unwhitened" not in describe_unknown_entries(outcomes=[kept])
     assert "train unwhitened" not in describe_unknown_entries()
+
+
+@pytest.mark.parametrize("has_model", [True, False])
+@pytest.mark.parametrize(("statistic_key", "expects_warning"), [("builtin-v1/576", False), ("onnx:1@32/16", True)])
+def test_only_a_statistic_of_the_same_backbone_prevents_the_warning(statistic_key, expects_warning, has_model):
+    kept = JobOutcome(JobInfo(1, 0.0, statistic_key="builtin-v1/576"), False, has_statistic=True)
+    ended = JobOutcome(JobInfo(2, 0.0, statistic_key=statistic_key), True, has_model)
+    assert ("train unwhitened" in describe_unknown_entries(outcomes=[kept, ended])) == expects_warning
 
 
 def test_export_advice_covers_a_hospital_that_misses_the_recovery():

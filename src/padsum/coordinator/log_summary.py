@@ -61,7 +61,13 @@ def _add_model(outcome: JobOutcome, model: GlobalModel) -> JobOutcome:
     """The index knows the job's settings only if its last checkpoint is available."""
     return replace(
         outcome,
-        job=replace(outcome.job, name=model.job.name, job_id=model.job_id, planned_round_count=model.job.rounds),
+        job=replace(
+            outcome.job,
+            name=model.job.name,
+            job_id=model.job_id,
+            planned_round_count=model.job.rounds,
+            statistic_key=model.statistic_key,
+        ),
         privacy=model.job.privacy,
         has_statistic=model.statistic is not None,
         earlier_round_count=None if model.digest == outcome.job.version_digest else model.round_count,

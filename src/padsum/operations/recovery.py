@@ -14,6 +14,7 @@ from padsum.coordinator.lineage import build_entry_summary
 from padsum.coordinator.maintenance_requests import ForceRecovery, ModelLoss
 from padsum.coordinator.requests import JobInfo, JobOutcome, ListJobs, LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
@@ -118,14 +119,12 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
     for outcome in plan.outcomes:
         lines += _describe_outcome(outcome)
-    has_lost_job = bool(plan.discarded_jobs or _list_lost_jobs(plan))
-    if has_lost_job or plan.ended_jobs:
+    if plan.discarded_jobs or _list_lost_jobs(plan) or plan.ended_jobs:
         lines.append(
             "Privacy: a hospital whose daemon has run since it joined an ended job counts its own uploads. Any other "
             "one in the cohort may have joined, and counts the job's whole budget until `padsum site confirm-ledger`."
         )
-        may_use_statistic = has_lost_job or any(job.statistic_key for job in plan.ended_jobs)
-        if may_use_statistic and not any(outcome.has_statistic for outcome in kept.outcomes):
+        if _may_lose_statistic(plan):
             lines.append(
                 "Features: if only lost models have the feature statistic, the hospitals supply it to the next job "
                 "that needs it. Jobs that start before `padsum cluster-version --commit` train unwhitened."
@@ -287,6 +286,15 @@ def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
         if entry.index > (last_index := kept.report.local.last.index) + 1:
             line += f" That is entry {entry.index}; the remaining log ends at {last_index}. Rounds between are lost."
         yield line
+
+
+def _may_lose_statistic(plan: RecoveryPlan) -> bool:
+    """Each backbone has its own. That of a lost job is unknown, and that of a discarded one may be."""
+    kept_keys = [outcome.job.statistic_key for outcome in plan.kept.outcomes if outcome.has_statistic]
+    jobs = [*plan.discarded_jobs, *(job for job in plan.ended_jobs if job.statistic_key)]
+    return bool(_list_lost_jobs(plan)) or not all(
+        any(is_same_statistic(job.statistic_key, key) for key in kept_keys) for job in jobs
+    )
 
 
 def _list_lost_jobs(plan: RecoveryPlan) -> list[str]:
