@@ -121,6 +121,8 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     clipped_fraction: float | None = None
     validation: Validation | None = None
     is_late: bool = False
+    # Its next round lacks only the updates of hospitals that are training.
+    is_computing: bool = False
     # Under this leader and schedule: the intervals that have had a saved round, and all that have ended or had one.
     on_time_interval_count: int = 0
     interval_count: int = 0

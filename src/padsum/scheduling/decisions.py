@@ -25,7 +25,7 @@ class Wait(msgspec.Struct, frozen=True):
     """No round opens now. Call `plan_next_round` again after any change, and at `retry_at` at the latest.
 
     `is_key_expiring` means that links are full, yet hold less than a round needs. `is_endless` means that the present
-    rates, or hubs, sustain no round at all.
+    rates, or hubs, sustain no round at all. `is_computing` means that enough hospitals are training or ready.
     """
 
     reason: str
@@ -35,6 +35,7 @@ class Wait(msgspec.Struct, frozen=True):
     hospital_ids: tuple[int, ...] = ()
     is_key_expiring: bool = False
     is_endless: bool = False
+    is_computing: bool = False
 
     def get_reason(self, now: float) -> str:
         """A job is not planned again before it is due, so `reason` has no remaining time."""

@@ -22,10 +22,11 @@ from padsum.scheduling.striped_planner import list_shapes
 def explain_missing_hospitals(states: States, min_count: int, retry_at: float) -> Wait:
     ready_count = np.count_nonzero(states == HospitalState.READY)
     is_missing = (states != HospitalState.READY) & (states != HospitalState.REMOVED)
-    is_computing = np.count_nonzero(states >= HospitalState.TRAINING) >= min_count
+    is_computing = bool(np.count_nonzero(states >= HospitalState.TRAINING) >= min_count)
     subject = "the hospitals to compute their updates" if is_computing else "hospitals"
     reason = f"waiting for {subject}: {ready_count} are ready and min_participants is {min_count}"
-    return Wait(reason + _describe_states(states, is_missing), WaitCause.HOSPITALS, retry_at, (), get_ids(is_missing))
+    reason += _describe_states(states, is_missing)
+    return Wait(reason, WaitCause.HOSPITALS, retry_at, (), get_ids(is_missing), is_computing=is_computing)
 
 
 def explain_missing_hubs(network: Network, min_count: int, retry_at: float) -> Wait:

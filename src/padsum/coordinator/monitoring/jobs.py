@@ -98,10 +98,11 @@ def build_report(status: FederationStatus, state: LogState, leader: Leader | Non
     if status.job_id not in leader.jobs:
         # No intervals are counted without the job's model, but any span of two contains a whole one.
         return replace(report, is_late=0 < 2 * status.round_interval_s < (status.version_age_s or 0))
-    standing = leader.get_standing(status.job_id, now)
+    standing, wait = leader.get_standing(status.job_id, now), leader.jobs[status.job_id].wait
     return replace(
         report,
         is_late=standing.is_late,
+        is_computing=wait is not None and wait.is_computing,
         on_time_interval_count=standing.on_time_interval_count,
         interval_count=standing.interval_count,
         key_share=standing.key_share,

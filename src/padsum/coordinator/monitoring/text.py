@@ -105,7 +105,8 @@ def _describe_schedule(job: JobReport, is_leader: bool) -> str:
     parts += [f"every {job.interval_s:g} s" if job.interval_s else "unpaced"]
     parts += [f"weight {job.weight:g}"] * (job.weight != 1)
     if is_leader and job.state == "running":
-        standing = "LATE" if job.is_late else "lacks hospitals" if job.waiting_cause == "hospitals" else "on time"
+        lacks_hospitals = job.waiting_cause == "hospitals" and not job.is_computing
+        standing = "LATE" if job.is_late else "lacks hospitals" if lacks_hospitals else "on time"
         parts += [standing] * bool(job.interval_s) + [f"{job.key_share:.1%} of the key"]
     return ", ".join(parts)
 

@@ -13,10 +13,11 @@ function createName(status, { job_id, name }) {
   return createElement("button", { "data-job": job_id, "aria-pressed": job_id === status.job_id }, name || UNKNOWN);
 }
 
-function describeSchedule({ is_leader }, { state, interval_s, is_late, waiting_cause, on_time_interval_count, interval_count }) {
+function describeSchedule({ is_leader }, job) {
+  const { state, interval_s, is_late, is_computing, waiting_cause, on_time_interval_count, interval_count } = job;
   if (!interval_s) return "unpaced";
   if (!is_leader || state !== "running") return `every ${interval_s} s`;
-  const problem = is_late ? "late" : waiting_cause === "hospitals" && "lacks hospitals";
+  const problem = is_late ? "late" : waiting_cause === "hospitals" && !is_computing && "lacks hospitals";
   const badge = problem ? createBadge(problem, "warning") : createBadge("on time", "healthy");
   const title = `${on_time_interval_count} of ${interval_count} intervals under this leader have had a round`;
   return createElement("span", { title }, badge, ` every ${interval_s} s`);
