@@ -7,6 +7,6 @@
 **Cause.** Only `api.start_job` recorded its job for a repetition. These calls wait after it, and never name their job.
 
 **Fix.** They record it after an interrupt, a timeout or an outage. Any other `PadsumError` is the job's result: with a record, a failed plug-in's job would be returned for ever.
-SIGKILL during the wait leaves no record; `padsum job list` shows the job.
+[A later fix](study-call-got-an-old-result.md) replaced the exception handler, which SIGKILL bypassed.
 
 **Test.** `test_repeated_study_awaits_the_job_of_an_interrupted_wait` in `tests/operations/test_repeated_start.py`.

@@ -30,6 +30,8 @@ A model that had not written the code used the commands and the Python API as th
 
 ## Seen, and left
 
+[The next check](check-of-study-calls-and-classes.md) fixed the first three, and the short rows.
+
 - A plug-in whose directory is moved during a job fails at its next process, and the status names that. The job went on once the directory was back. Pinning cannot cover its data files or `pyproject.toml`.
 - `--initial-model` without `--same-settings` takes neither the model's `trainer_options` nor says so. The job measures what it runs.
 - From the code: `predict` and `report --data` refuse a data set whose labels are the findings that occur, although the site trains on it.

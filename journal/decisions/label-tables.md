@@ -60,3 +60,8 @@ silently multiply epsilon. Its patients are therefore unknown until a new import
 
 A row with fewer cells than the header is padded with blanks, because spreadsheets omit trailing empty cells. A file that was cut off
 still fails, since its later images have no row.
+
+That padding [shifted the values](../bugs/short-row-shifted-its-values.md) of a row without an inner cell. Refusing every short row would refuse typed tables without their last
+`notes`, and exports that trim every row. So a short row is refused if its last value is of a kind (a label's code, or the same text apart from numbers) that occurs in a column to which
+it could belong. A table counts as trimmed, and is padded, if it has several short rows and an inner empty cell, and no row ends with an empty one. There, `a.png,1` has the same bytes
+whether its last cell is trimmed or an inner one is forgotten, so no reader can tell them apart. The check costs one more pass over a table, and two with short rows.
