@@ -10,6 +10,7 @@ import pytest
 from padsum.clock import get_monotonic_time
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import HospitalEnvironment
+from padsum.hospital.jobs import HospitalJobs
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
 from padsum.hospital.site import Site
 from padsum.operations.site import change_settings
@@ -175,3 +176,14 @@ async def test_shutdown_starts_no_task_for_the_ended_session(peer, monkeypatch):
     peer.daemon.cancel()
     await asyncio.wait([peer.daemon])
     assert peer.effects and peer.daemon.cancelled()
+
+
+async def test_shutdown_copies_the_sent_record_after_the_bundles_own_files(peer, monkeypatch):
+    """The copy is in a data set, whose volume may hang."""
+    calls = []
+    monkeypatch.setattr(Site, "_write_status", lambda *_: calls.append("status"))
+    monkeypatch.setattr(HospitalJobs, "close", lambda _: calls.append("ledger"))
+    monkeypatch.setattr("padsum.hospital.sent_copies.list_copy_paths", lambda _: calls.append("copy") or [])
+    peer.daemon.cancel()
+    await asyncio.wait([peer.daemon])
+    assert calls[-3:] == ["status", "ledger", "copy"]

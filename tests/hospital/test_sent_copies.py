@@ -1,15 +1,16 @@
 """The record of sent data survives a restore of the bundle, and shows where it may be incomplete."""
 
-import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from padsum.cli.site import list_sent_data
-from padsum.hospital.sent_copies import iterate_all_records, list_copy_paths
+from padsum.hospital.sent_copies import RESERVED_BYTES, iterate_all_records, list_copy_paths
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, check_writable, iterate_records, read_totals
 from padsum.hospital.site import Site
+from padsum.protocol.messages import JobAccepted
 from padsum.protocol.round_messages import Upload
 
 RESTORED_ROWS = [("update", 1), ("update", 2), ("update", 3), ("gap", 0)]
@@ -87,10 +88,30 @@ def test_fault_of_the_copy_gives_no_gap(config, fault):
     assert path.read_bytes() == (config.data_directory / SENT_LOG_FILE_NAME).read_bytes()
 
 
-async def test_shutdown_completes_the_copy(config):
-    task = asyncio.create_task((site := Site(config)).sent_copier.run())
-    await asyncio.sleep(0)
-    site.sent.record_message(0, Upload(1, None, b""), b"frame", "a")
-    task.cancel()
-    await asyncio.wait([task])
-    assert list_copy_paths(config)[0].read_bytes() == (config.data_directory / SENT_LOG_FILE_NAME).read_bytes()
+def test_late_copy_adds_to_the_totals_and_repeats_no_saved_round(config, tmp_path):
+    def record_saved_round(site):
+        site.sent.record_inclusion(0, mock.Mock(JobAccepted, job_id="a", included_round_ids=(3,)))
+
+    run_daemon(config, 1)
+    backup = (path := config.data_directory / SENT_LOG_FILE_NAME).read_bytes()
+    run_daemon(config, 2, 3)
+    record_saved_round(site := Site(config))
+    site.sent_copier.store_copies()
+    path.write_bytes(backup)
+    config.learning.data.rename(tmp_path / "unmounted")
+    record_saved_round(Site(config))
+    run_daemon(config, 4, 5)
+    (tmp_path / "unmounted").rename(config.learning.data)
+    totals = Site(config).sent.totals
+    assert (totals.update_count, totals.saved_count, totals.update_round_id, totals.update_bytes) == (5, 1, 5, 5 * 7)
+    assert list_rows(iterate_records(config.data_directory)).count(("saved", 3)) == 1
+
+
+def test_copy_leaves_space_for_the_ledger_and_catches_up_later(config):
+    run_daemon(config, 1)
+    content = (path := list_copy_paths(config)[0]).read_bytes()
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(free=RESERVED_BYTES)):
+        run_daemon(config, 2)
+    assert path.read_bytes() == content
+    run_daemon(config, 3)
+    assert path.read_bytes() == (config.data_directory / SENT_LOG_FILE_NAME).read_bytes()

@@ -5,12 +5,17 @@ A copy is a prefix of the record. It is written in the background, so it may lac
 
 import asyncio
 import contextlib
+import errno
+import itertools
 import logging
 import os
+import shutil
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Final
+
+from msgspec.structs import astuple
 
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
@@ -18,14 +23,18 @@ from padsum.hospital.ledger_copies import list_copy_directories
 from padsum.hospital.sent_log import (
     SENT_LOG_FILE_NAME,
     SentRecord,
+    SentTotals,
     append_record,
     build_gap_record,
     iterate_file_records,
     iterate_records,
+    read_totals,
 )
 from padsum.storage import append_durably, create_directory, path_exists, write_durably
 
 COPY_INTERVAL_S: Final = 10.0
+# A copy leaves this much of its volume to the privacy ledger, without whose copy no job reads the data set.
+RESERVED_BYTES: Final = 64 * 10**6
 # Each line has a time, a digest and the totals so far, so a few lines identify all before them.
 _COMPARED_BYTES: Final = 4096
 _CHUNK_BYTES: Final = 2**22
@@ -49,8 +58,11 @@ def find_missing_records(config: HospitalConfig) -> list[SentRecord]:
             records |= _read_missing_records(config.data_directory, path)
         except (OSError, PadsumError) as error:
             logger.error("cannot read the copy of the record of sent data in %s: %s", path, error)
-    missing = list(records.values())
-    return [*missing, build_gap_record(missing[-1].totals, missing[-1].wall_time)] if missing else []
+    if not (missing := list(records.values())):
+        return []
+    all_records = itertools.chain(filter(None, iterate_records(config.data_directory)), missing)
+    totals = _merge_totals(all_records, [read_totals(config.data_directory), missing[-1].totals])
+    return [*missing, build_gap_record(totals, missing[-1].wall_time)]
 
 
 def iterate_all_records(config: HospitalConfig) -> Iterator[SentRecord | None]:
@@ -79,15 +91,10 @@ class RecordCopier:
         self._later_paths: set[Path] = set()
 
     async def run(self) -> None:
-        """Run until cancelled, and then copy once more."""
-        try:
-            while True:
-                await asyncio.sleep(COPY_INTERVAL_S)
-                await asyncio.to_thread(self.store_copies)
-        finally:
-            # A write that hangs must not block the exit.
-            if not self._lock.locked():
-                self.store_copies()
+        """Run until cancelled. The daemon calls `store_copies` once more, after it has stored its own files."""
+        while True:
+            await asyncio.sleep(COPY_INTERVAL_S)
+            await asyncio.to_thread(self.store_copies)
 
     def store_copies(self) -> None:
         with self._lock, contextlib.suppress(PadsumError):
@@ -109,17 +116,40 @@ class RecordCopier:
             self._later_paths.add(path)
             return
         if not path_exists(path) or not _is_prefix(path, source_path):
+            _check_free_space(path.parent.parent, 0)
             create_directory(path.parent)
             write_durably(path, b"")
         with source_path.open("rb") as source:
             offset = source.seek(path.stat().st_size)
             while chunk := source.read(_CHUNK_BYTES):
+                _check_free_space(path.parent, len(chunk))
                 # A record that a power failure removes from the bundle would look like one of a later run.
                 os.fdatasync(source.fileno())
                 append_durably(path, offset, chunk)
                 offset += len(chunk)
                 if len(chunk) < _CHUNK_BYTES:
                     return
+
+
+def _check_free_space(directory: Path, size_bytes: int) -> None:
+    if shutil.disk_usage(directory).free < RESERVED_BYTES + size_bytes:
+        raise OSError(errno.ENOSPC, f"the volume's last {RESERVED_BYTES} bytes are reserved for the privacy ledger")
+
+
+def _merge_totals(records: Iterable[SentRecord], known_totals: list[SentTotals]) -> SentTotals:
+    """Count `records`, which two runs may have continued from one backup. `known_totals` also cover damaged lines."""
+    update_ids, saved_ids, update_bytes, sent_bytes = set[int](), set[int](), 0, 0
+    for record in records:
+        if record.kind in ("update", "saved"):
+            update_ids.add(record.round_id)
+        if record.kind == "saved":
+            saved_ids.add(record.round_id)
+        update_bytes += record.size_bytes * (record.kind != "share")
+        sent_bytes += record.size_bytes
+    counted = SentTotals(
+        len(update_ids), len(saved_ids), update_bytes, sent_bytes, max(update_ids, default=0), max(saved_ids, default=0)
+    )
+    return SentTotals(*map(max, *map(astuple, (counted, *known_totals))))
 
 
 def _is_prefix(copy_path: Path, source_path: Path) -> bool:
@@ -143,4 +173,5 @@ def _read_missing_records(data_directory: Path, copy_path: Path) -> dict[_Record
 
 
 def _get_key(record: SentRecord) -> _RecordKey:
-    return record.wall_time, record.kind, record.round_id, record.sha256
+    """A restored bundle may have recorded a saved round again, at a later time."""
+    return record.wall_time * (record.kind != "saved"), record.kind, record.round_id, record.sha256
