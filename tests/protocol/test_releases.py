@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.events import MessageRefused, PlanAccepted, ResponseSent, UpdateMasked
+from padsum.learning.feature_statistic.identity import is_same_statistic
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.protocol import log
 from padsum.protocol.hospital import effects
@@ -27,6 +28,9 @@ class ReleaseModel(TrainingModel):
     """Its first round is a release."""
 
     statistic_key, repeated_release = KEY, None
+
+    def shares_statistic(self, statistic_key):
+        return is_same_statistic(self.statistic_key, statistic_key)
 
     @property
     def has_statistic(self):
@@ -191,6 +195,7 @@ def test_holders_alone_cannot_confirm_a_release():
 class ReleaseJobModel(JobModel):
     statistic_key, repeated_release, has_statistic = KEY, None, ReleaseModel.has_statistic
     is_statistic_round, is_release = ReleaseModel.is_statistic_round, ReleaseModel.is_release
+    shares_statistic = ReleaseModel.shares_statistic
     plan_encoding, can_overlap = ReleaseModel.plan_encoding, ReleaseModel.can_overlap
 
 
@@ -198,7 +203,11 @@ class ReleaseJobScript(JobScript, ReleaseScript):
     model_type = ReleaseJobModel
 
 
-def test_only_one_of_several_first_jobs_attempts_the_release_and_the_others_await_it():
+@pytest.mark.parametrize("has_alias", [False, True])
+def test_only_one_of_several_first_jobs_attempts_the_release_and_the_others_await_it(monkeypatch, has_alias):
+    if has_alias:
+        keys = {"b": f"{KEY}/padded-1", "c": f"{KEY}/padded-1"}
+        monkeypatch.setattr(ReleaseJobModel, "statistic_key", property(lambda model: keys.get(model.job_id, KEY)))
     script = ReleaseJobScript()
     for job_id, cohort_ids in (("a", range(13)), ("b", range(3, 16)), ("c", None)):
         script.start_job(job_id, cohort_ids)

@@ -133,6 +133,9 @@ class GlobalModel:
     def statistic_key(self) -> str:
         return self.progress.statistic_key
 
+    def shares_statistic(self, statistic_key: str, /) -> bool:
+        return is_same_statistic(self.statistic_key, statistic_key)
+
     @property
     def has_statistic(self) -> bool:
         return self.progress.statistic is not None
@@ -266,7 +269,7 @@ class GlobalModel:
             raise ModelError(f"the feature statistic is malformed: {error}") from error
         origin, feature_count = exported.origin, self.job.feature_count
         has_length = len(exported.values) == 4 * get_packed_length(feature_count, origin.direction_count)
-        if self.round_count or not is_same_statistic(exported.key, self.statistic_key) or not has_length:
+        if self.round_count or not self.shares_statistic(exported.key) or not has_length:
             raise ModelError(f"job_id={self.job_id} cannot take a feature statistic from job_id={origin.job_id}")
         values = np.frombuffer(exported.values, "<f4").astype(np.float32)
         statistic = read_statistic({STATISTIC_NAME: values}, feature_count)

@@ -64,7 +64,10 @@ class Model(Protocol):
 
     @property
     def statistic_key(self) -> str:
-        """Jobs with the same key share one release."""
+        """The name of the job's release."""
+
+    def shares_statistic(self, statistic_key: str, /) -> bool:
+        """Return whether one release serves this job and one with `statistic_key`, which may be an alias."""
 
     @property
     def has_statistic(self) -> bool:

@@ -42,7 +42,7 @@ class _RunningJob:
 def _awaits_statistic(job: JobCoordinator, jobs: Iterable[JobCoordinator]) -> bool:
     """A site confirms only its last upload for a statistic, so two concurrent releases could both lose their quorum."""
     return job.model.is_release() and any(
-        other.model.statistic_key == job.model.statistic_key
+        job.model.shares_statistic(other.model.statistic_key)
         and (other.model.has_statistic or any(round_.plan.site_count for round_ in other.rounds.values()))
         for other in jobs
         if other.history is not None
@@ -56,7 +56,9 @@ def _list_releasing_cohorts(
     return [
         other.subscriptions.cohort_ids
         for other in (jobs if job.model.is_release() else ())
-        if other.is_running(state) and other.model.is_release() and other.model.statistic_key == job.model.statistic_key
+        if other.is_running(state)
+        and other.model.is_release()
+        and job.model.shares_statistic(other.model.statistic_key)
     ]
 
 
