@@ -26,7 +26,7 @@ The first attempts to repeat the bug failed, since with 16 hubs the planner skip
 | 112,000 | 95% | 0 | 4, the first after about 125 s |
 | 117,000 | 99% | 0 | 3 |
 
-These are single runs. Other jobs on the same trunk may take the stock, and a store that holds only seconds of key gains little; neither was tried.
+These are single runs. A second job on the trunk [needed another fix](two-jobs-on-a-trunk-saved-no-round.md). A store that holds only seconds of key gains little, and was not tried.
 
 **Cost.** Rounds between 75 and 90% have fewer spares. The graph scheme has no such margin, and was not tried.
 

@@ -2,17 +2,19 @@
 
 import json
 
+import pytest
+
 from tests.bench.test_runner import run_padsum
 from tests.cluster.test_job_selection import start_job
 from tests.support.cluster import start_cluster
 
-# Key is usable for 21 s, and the smallest round takes 20.6 s of the trunk, which has hardly any stock at the start.
+# Key is usable for 21 s, and the smallest round of 58,000 values takes 20.6 s of the trunk,
+# which has hardly any stock at the start.
 NEAR_LIMIT_SCENARIO = """
 duration_s = 240
 federation.hospitals = 12
 rounds.timeout_s = 4
 job.rounds = 1
-jobs = [{parameters = 58000, interval_s = 0}]
 
 [key]
 standard_only = true
@@ -33,8 +35,12 @@ def test_status_names_a_trunk_that_keeps_hospitals_out_of_rounds(tmp_path):
     assert [group.name for group in status.limiting_groups] == ["trunk 1"]
 
 
-def test_devices_fill_their_buffers_for_a_round_near_the_limit_of_a_trunk(tmp_path):
-    (tmp_path / "scenario.toml").write_text(NEAR_LIMIT_SCENARIO)
+@pytest.mark.parametrize("parameter_counts", [[58_000], [33_000, 32_000]], ids=["one job", "two jobs"])
+def test_devices_fill_their_buffers_for_a_round_near_the_limit_of_a_trunk(tmp_path, parameter_counts):
+    jobs = (f'[[jobs]]\nname = "job-{count}"\nparameters = {count}\ninterval_s = 0\n' for count in parameter_counts)
+    (tmp_path / "scenario.toml").write_text(NEAR_LIMIT_SCENARIO + "".join(jobs))
     result = run_padsum("bench", tmp_path / "scenario.toml", "--output", tmp_path / "run")
     assert result.returncode == 0, result.stdout + result.stderr
-    assert json.loads((tmp_path / "run/report.json").read_text())["saved_rounds"] == 1, result.stdout
+    assert json.loads((tmp_path / "run/report.json").read_text())["saved_rounds"] == len(parameter_counts), (
+        result.stdout
+    )

@@ -1,12 +1,16 @@
 """Jobs on key devices whose links share a trunk or a draw limit."""
 
 import itertools
+from dataclasses import replace
 from functools import partial
+
+import pytest
 
 from padsum.keys.device_peer import PAD_MARGIN_FACTOR
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
+from padsum.scheduling.buffers import is_draw_queued
 from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulation import Environment, SimulatedJob, Simulation
@@ -54,3 +58,15 @@ def test_devices_buffer_no_more_for_a_round_than_a_trunk_generates_before_expiry
     )
     assert buffered_bytes
     assert PAD_MARGIN_FACTOR * buffered_bytes <= trunk.bytes_per_s * (lifetime_s - SETTINGS.stock_lifetime_s)
+
+
+@pytest.mark.parametrize(
+    ("due_in_s", "other_s", "is_expected"), [(40, 30, True), (15, 30, False), (40, 5, False), (40, 0, False)]
+)
+def test_paced_round_leaves_a_scarce_trunk_to_others_until_it_must_draw(due_in_s, other_s, is_expected):
+    """The round takes 20 s of the trunk, whose key is usable for 50 s."""
+    trunk = Trunk(tuple(range(8)), tuple(range(8, 16)), 1000)
+    simulation = run_jobs([create_job("job", 100)], create_rates(16), trunk, 1)
+    network = replace(simulation.scheduler.get_network(range(16), simulation.now), group_lifetime_s=50.0)
+    group_bytes, other_bytes = network.group_index.map_to_names(20 * network.group_rates), other_s * network.group_rates
+    assert is_draw_queued(network, group_bytes, (), other_bytes, due_in_s) == is_expected

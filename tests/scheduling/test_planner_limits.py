@@ -95,6 +95,18 @@ def test_trunk_is_named_only_if_it_keeps_a_hospital_out_of_paced_rounds(bytes_pe
     assert simulation.scheduler.list_excluding_groups(network, simulation.now + 3600) == []
 
 
+def test_busy_trunk_is_not_named_for_hospitals_whose_links_are_dead():
+    rates = create_rates(16)
+    rates[13:] = rates[:, 13:] = 0
+    capacity = SharedCapacity(trunks=(Trunk(tuple(range(12)), (12, 13, 14, 15), 875),))
+    environment, jobs = Environment(rates, capacity=capacity, lifetime_s=60), [create_job("job", 5000, interval_s=10)]
+    simulation = Simulation(POLICY, RoundSettings(timeout_s=8), jobs, environment)
+    simulation.run_until(lambda _: len(simulation.rounds) >= 20)
+    assert all(12 in each.layout.contributor_ids for each in simulation.rounds[-4:])
+    network = simulation.scheduler.get_network(range(16), simulation.now)
+    assert simulation.scheduler.list_excluding_groups(network, simulation.now) == []
+
+
 def test_only_a_trunk_that_a_delayed_round_uses_limits_it_and_its_links():
     trunk = Trunk(tuple(range(12)), tuple(range(12, 24)), 5000)
     environment = Environment(create_rates(24), capacity=SharedCapacity(trunks=(trunk,)))

@@ -179,6 +179,18 @@ def test_outage_does_not_lower_the_usual_rates():
     assert (table.get_peak_rates(list(range(COUNT)), COUNT) == 10_000).all()
 
 
+def test_buffered_link_without_a_rate_counts_with_that_of_its_trunk():
+    """At a start, the only rate may be a first estimate of a link outside the trunk."""
+    table = StockTable(SharedCapacity(trunks=(Trunk((0, 1), tuple(range(2, COUNT)), 40_000),)))
+    for hospital_id in (0, 1):
+        peer_ids = np.arange(hospital_id + 1, COUNT)
+        zeros = np.zeros(len(peer_ids))
+        stock = LinkStock(zeros, 100.0 * (peer_ids == 1), outgoing_bytes=zeros)
+        table.record_report(hospital_id, peer_ids, stock, 0.0, 3.0, 20_000)
+    rates = table.get_peak_rates(list(range(COUNT)), 2)
+    assert rates[1, 0] == 100 and (rates[2:] == 40_000).all()
+
+
 def test_paced_round_does_not_move_to_the_trunk_while_it_waits_for_it():
     network = build_empty_network(range(COUNT), RATES, TWO_REGIONS.list_groups(range(COUNT)), 800)
     # Regional rounds have used their devices meanwhile, beside which the unused trunk looks cheap.

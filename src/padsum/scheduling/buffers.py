@@ -2,12 +2,13 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
 from padsum.scheduling.network import Floats, Indexes, Network
+from padsum.scheduling.reservations import KeyPools, Reservation
 
 # A smaller pad takes this much buffered key nevertheless, because the health tests need it.
 MIN_BUFFERED_PAD_BYTES = 568
@@ -39,6 +40,31 @@ def is_draw_paused(network: Network, group_bytes: Mapping[str, float], waited_s:
     is_near_limit = network.group_index.list_values(group_bytes) > BUFFERED_GROUP_FRACTIONS[0] * lifetime_bytes
     phase = waited_s / network.group_lifetime_s % (DRAW_DURATION + PAUSE_DURATION)
     return bool(is_near_limit.any()) and phase >= DRAW_DURATION
+
+
+def is_draw_queued(
+    network: Network,
+    group_bytes: Mapping[str, float],
+    reservations: Sequence[Reservation],
+    other_bytes: Floats,
+    due_in_s: float,
+) -> bool:
+    """Return whether hospitals should draw nothing now for a round, so that other jobs' rounds get their key first.
+
+    Buffers are filled link by link. If a group cannot fill them for all rounds before expiry, none would open. A round
+    yields to the due `reservations` of earlier jobs, and to all `other_bytes` while it can still get its key in time.
+    """
+    if (lifetime_bytes := compute_buffered_group_bytes(network)) is None:
+        return False
+    own_bytes = network.group_index.list_values(group_bytes)
+    if due_in_s <= (own_bytes / network.group_rates).max():
+        other_bytes, pools = np.zeros_like(own_bytes), KeyPools(network)
+        for reservation in (item for item in reservations if item.is_due and item.is_ready):
+            indexes, debit_bytes = pools.list_debits(reservation.demand)
+            is_group = indexes >= network.rates.size
+            other_bytes[indexes[is_group] - network.rates.size] += debit_bytes[is_group]
+    is_shared = (own_bytes > 0) & (other_bytes > 0)
+    return bool(np.any(is_shared & (own_bytes + other_bytes > BUFFERED_GROUP_FRACTIONS[0] * lifetime_bytes)))
 
 
 class DrawSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -103,10 +103,7 @@ class GroupTable:
         if not self.has_groups:
             return network
         index = self._build_index(network.hospital_ids, network.hub_count)
-        own_bytes = index.list_values(self._demands[job].group_bytes if job in self._demands else {})
-        used_bytes = index.list_values(self._used_bytes) + np.maximum(
-            index.list_values(self._demanded_bytes) - own_bytes, 0
-        )
+        used_bytes = index.list_values(self._used_bytes) + self.sum_other_demands(index, job)
         rates = np.array([group.bytes_per_s for group in index.groups], np.float64)
         return replace(
             network,
@@ -115,6 +112,11 @@ class GroupTable:
             group_rates=rates,
             group_usages_s=used_bytes / rates,
         )
+
+    def sum_other_demands(self, index: GroupIndex, job: Hashable) -> Floats:
+        """Return the bytes that the next rounds of the jobs other than `job` take from each group."""
+        own_bytes = index.list_values(self._demands[job].group_bytes if job in self._demands else {})
+        return np.maximum(index.list_values(self._demanded_bytes) - own_bytes, 0)
 
     def list_groups(self, hospital_ids: Sequence[int]) -> tuple[CapacityGroup, ...]:
         return self._capacity.list_groups(hospital_ids, self._draw_limits)

@@ -406,10 +406,16 @@ class StockTable:
     def get_peak_rates(self, hospital_ids: list[int], hub_count: int) -> Floats | None:
         """Return the highest reported rate from each of the sorted `hospital_ids` to each hub, or None without any.
 
-        No outage lowers them: a link that has yet to report a rate counts with the median of the others.
+        No outage lowers them: a link that has yet to report a rate counts with the median of the others. A buffered
+        link in a group counts with the group's rate, which it will report.
         """
         rates = self._collect_values(hospital_ids, hub_count, lambda links: links.peak_rates)
-        return np.where(rates > 0, rates, np.median(rates[rates > 0])) if rates.any() else None
+        if not rates.any():
+            return None
+        ids = np.array(hospital_ids)
+        group_rates = np.column_stack([self.groups.get_lowest_rates(key, ids) for key in hospital_ids[:hub_count]])
+        is_grouped = self.select_split_links(hospital_ids, hub_count) & np.isfinite(group_rates)
+        return np.where(rates > 0, rates, np.where(is_grouped, group_rates, np.median(rates[rates > 0])))
 
     def select_split_links(self, hospital_ids: list[int], hub_count: int) -> Mask:
         return self._collect_values(hospital_ids, hub_count, lambda links: links.is_split) > 0
