@@ -19,6 +19,8 @@ Ten other sites had no gap, one of them after a SIGKILL.
 **Cost.** The record's size again in each data set, and two fsyncs per data set every 10 s, outside of the rounds. Release 0.5.0 reports a `gap` row as an unreadable line.
 
 **What no fix can show.** Restore the bundle and all data sets, and run `site sent` before the daemon. Every file then equals that of a site which has been stopped since the backup, and whose list is complete.
-After the start, only the log's saved rounds tell the two apart. It has no trace of which holders have responded, and it keeps the inclusions only of the jobs that it still serves.
+
+**Open after the start.** The leader names only saved rounds with the site's update, of the jobs that it still serves. A site that has since sent only shares gets no gap.
+That is [not beyond a fix](../decisions/check-of-sent-records-and-trunks.md#the-three-proofs), but needs new state in the log. `test_old_record_has_a_gap_if_the_site_has_since_sent_only_shares` is the expected failure.
 
 **Tests.** `tests/hospital/test_sent_copies.py`, and `test_old_record_has_a_gap_before_the_saved_rounds_that_the_leader_still_names`.

@@ -6,8 +6,10 @@ from padsum.hospital.sent_log import iterate_records
 from padsum.hospital.sent_recorder import SentRecorder
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import JobAccepted, Publish
-from padsum.protocol.round_messages import Upload
+from padsum.protocol.round_messages import Response, Upload
 from tests.protocol.jobs import JobScript
+from tests.protocol.scripting import HOSPITAL_COUNT
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 HOSPITAL_ID = 3
 
@@ -67,3 +69,22 @@ def test_old_record_has_a_gap_before_the_saved_rounds_that_the_leader_still_name
         if hospital_id == HOSPITAL_ID:
             recorder.record_inclusion(0, message)
     assert [item.kind for item in iterate_records(tmp_path)] == ["gap", "saved", "saved", "saved"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the leader names no round that a site has only held")
+def test_old_record_has_a_gap_if_the_site_has_since_sent_only_shares(tmp_path):
+    def list_messages():
+        return [item for key, item in script.delivered if key == HOSPITAL_ID]
+
+    script, recorder = JobScript(), SentRecorder(tmp_path, HOSPITAL_ID)
+    script.start_job("a", set(range(HOSPITAL_COUNT)) - {HOSPITAL_ID}, interval_s=2.0)
+    script.save_rounds(3, "a")
+    assert any(isinstance(item, Response) for item in list_messages())
+    script.disconnect_hospital(HOSPITAL_ID)
+    script.delivered.clear()
+    script.connect_hospital(HOSPITAL_ID)
+    script.save_rounds(1, "a")
+    for message in list_messages():
+        recorder.record_inclusion(0, message)
+    with mark_known_issue():
+        assert [item.kind for item in iterate_records(tmp_path)] == ["gap"]
