@@ -47,15 +47,16 @@ def test_hospitals_outside_the_rounds_get_few_heads_but_always_the_last():
     assert sum(isinstance(body, log.RoundSaved) for body in heads) < len(script.get_bodies(log.RoundSaved)) / 2
 
 
-def test_enough_participants_without_pads_witness_a_round_before_it_is_saved():
-    """Otherwise they alone could verify a snapshot that lacks the round."""
+def test_all_participants_without_pads_witness_a_round_before_it_is_saved():
+    """Any of them may be cut off, and the others must then not verify a snapshot that lacks the round."""
     script = HubScript()
     script.start_job("a", range(14, 40))
     script.delay_messages(Response)
     script.run_until(lambda: script.get_in_transit(0, Response))
     entry = next(entry for entry in script.entries if isinstance(entry.body, log.RoundClosed))
     witnesses = [script.hospitals[key].build_witness().entry for key in entry.body.participant_ids]
-    assert sum(witness.index >= entry.index for witness in witnesses) >= POLICY.min_participants
+    assert len(witnesses) > POLICY.min_participants
+    assert all(witness.index >= entry.index for witness in witnesses)
 
 
 def test_only_hubs_and_the_cohort_hear_of_an_abandoned_round():

@@ -82,8 +82,8 @@ class Decoder:
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
         self.confirmer_ids = plan.get_recording_ids(self.participant_ids).union(plan.layout.holder_ids)
-        # The quorum that verifies a log includes one of any `min_participants` hospitals. Confirmers get Close instead.
-        self.witness_ids = set(self.participant_ids[: plan.policy.min_participants]) - self.confirmer_ids
+        # No witness acknowledges the entry, so all get it in case some are cut off. Confirmers get Close instead.
+        self.witness_ids = set(self.participant_ids) - self.confirmer_ids
         self.has_quorum = False
         self._responses: dict[int, Segmented] = {}
         # By holder ID. They count as answers until they are found wrong.
