@@ -56,7 +56,7 @@ class Transaction:
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
         try:
-            merge_directory(self._directory / COMMITTED_DIRECTORY_NAME, self._directory)
+            _merge_committed_directory(self._directory)
         except OSError as error:
             raise PadsumError(
                 f"the change to {self._directory} is committed, but may be incomplete: {error}; "
@@ -127,7 +127,13 @@ def _move_committed_files(directory: Path) -> None:
         and not committed_directory.is_symlink()
     ):
         with act_as_owner(committed_directory):
-            merge_directory(committed_directory, directory)
+            _merge_committed_directory(directory)
+
+
+def _merge_committed_directory(directory: Path) -> None:
+    """Also make its deletion durable. A second merge after a power failure would undo the writes since the first."""
+    merge_directory(directory / COMMITTED_DIRECTORY_NAME, directory)
+    sync_directory(directory)
 
 
 @contextmanager
