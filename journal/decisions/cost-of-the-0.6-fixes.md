@@ -26,6 +26,21 @@ No run had a violation, and every paced job was always on time.
 **`consortium` has lost 4%,** in each pair and beyond the range of either. Its paced jobs were always on time, against 98% in one run of 0.5.0. I have not found which fix costs it.
 The ranges of the other three overlap. The key clients' ping with a fresh nonce came later, and is not in these figures.
 
+## With the grants of pads, the confirmed uploads and the witnesses of closed rounds
+
+`0c829987` and `df78169a` ran as in the previous section. No run had a violation, and every paced job was always on time. Other tenants slowed the first pair, above all its run of 0.5.0.
+
+| Updates per hour | 0.5.0 | With the fixes |
+|---|---|---|
+| `reference` | 153,083; 156,434; 160,311 | 149,567; 154,025; 146,493 |
+| `wan` | 132,702; 138,268; 140,262 | 137,465; 136,689; 137,077 |
+| `standard_devices` | 53,834; 70,975; 69,065 | 53,502; 51,092; 51,563 |
+| `consortium`, weighted | 143,574; 158,562; 151,379 | 151,484; 157,889; 158,884 |
+
+**`standard_devices` has lost a quarter** of its median, on six cores, where the CPU binds it. `reference` has lost 4%, and the hospitals take 8 to 21% more CPU in the other three scenarios (second and third pair).
+I did not time the fixes one by one. On buffered key, each pad now awaits its holder's grant, which alone cost 10% with 14 hospitals. The fixes stay, because they close a reuse of pads and the loss of a saved round.
+The earlier loss in `consortium` did not show again; 0.5.0's own runs differ by more than it.
+
 ## Under faults
 
 A whole `consortium` at `376c7274` saved 691 rounds under 51 faults, without a violation or an unexpected exit. Tests loaded that machine, and its paced jobs were not always on time, so its rates say nothing.

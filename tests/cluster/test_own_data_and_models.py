@@ -193,6 +193,7 @@ def test_flower_project_with_the_message_api_trains(tmp_path):
 
 
 def test_flower_app_follows_the_schedule_in_its_servers_loop(tmp_path):
+    pytest.importorskip("flwr.serverapp.strategy")
     project = importlib.import_module("tests.learning.plugins.test_flower_schedule")
     # Each of the server's rates 12, 6 and 3 moves another parameter.
     update = "msg.content['arrays']['0'].numpy() + 0.01 * (np.array([12, 6, 3, 1.5, 0]) == config['lr'])"

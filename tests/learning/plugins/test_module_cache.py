@@ -9,8 +9,11 @@ from padsum.learning.plugins.hosting import PluginHost
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import TrainerError
-from tests.learning.plugins.test_forking import train_round
 from tests.support.learning import NO_PRIVACY
+
+pytest.importorskip("flwr")
+
+from tests.learning.plugins.test_forking import train_round
 
 CLIENT_SOURCE = """
 import numpy as np
