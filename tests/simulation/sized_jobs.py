@@ -39,7 +39,9 @@ class SizedJobsSimulation(Simulation):
 
     @property
     def leader_machine(self):
-        return next((machine for machine in self.coordinators if machine.term), None)
+        """The machine with the highest term. Its predecessor learns of that term only from a later message."""
+        machines = [machine for machine in self.coordinators if machine.term]
+        return max(machines, key=lambda machine: machine.term.leader.term, default=None)
 
     def load_model(self, data):
         return msgspec.msgpack.decode(data, type=SizedModel)

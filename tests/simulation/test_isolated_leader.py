@@ -4,6 +4,9 @@ import pytest
 
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 
+# Under half of the interval between the replicas' periodic reports.
+NOTIFICATION_TIMEOUT_S = 0.1
+
 
 @pytest.mark.parametrize("isolated_count", [1, 2])
 def test_leadership_moves_to_a_coordinator_that_reaches_the_hospitals(isolated_count):
@@ -12,11 +15,17 @@ def test_leadership_moves_to_a_coordinator_that_reaches_the_hospitals(isolated_c
     def run_faults(simulation):
         isolated = run_until_healthy(simulation)[:isolated_count]
         simulation.network.add_partition(isolated, simulation.hospitals)
-        expected_count = len(simulation.checker.saved_rounds) + 5
         # Rounds go on meanwhile, through the coordinator that the hospitals reach.
         run_until(simulation, lambda: any(item.term for item in simulation.coordinators if item not in isolated), 60.0)
-        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= expected_count, 30.0)
-        assert not any(machine.term for machine in isolated)
+        # The predecessor keeps its term until a message tells it of the next one.
+        run_until(simulation, lambda: not any(machine.term for machine in isolated), NOTIFICATION_TIMEOUT_S)
+        expected_count = len(simulation.checker.saved_rounds) + 5
+
+        def has_saved_rounds():
+            assert not any(machine.term for machine in isolated)
+            return len(simulation.checker.saved_rounds) >= expected_count
+
+        run_until(simulation, has_saved_rounds, 30.0)
         simulation.network.partitions.clear()
 
     simulation.run(run_faults)
