@@ -68,6 +68,27 @@ def test_ids_that_differ_in_leading_zeros_are_one_patient(tmp_path):
     assert check_source(tmp_path / "export.npz", options).patient_indices.tolist() == [0, 0, 1, 1, 2, 2, 3, 4, 5]
 
 
+@pytest.mark.parametrize("wrapped_format", ['="{}"', "'{}"])
+@pytest.mark.parametrize("id_format", ["{:04d}", "{:04d}A"])
+def test_id_in_a_spreadsheets_text_syntax_is_the_same_patient(tmp_path, bundle, wrapped_format, id_format):
+    plain, wrapped = (
+        import_patients(tmp_path / name, range(30), bundle, item).dataset
+        for name, item in (("plain", id_format), ("wrapped", wrapped_format.format(id_format)))
+    )
+    assert collect_hashes(plain) == collect_hashes(wrapped)
+    patient_ids = [id_format.format(12), wrapped_format.format(id_format.format(12)), "13"]
+    np.savez(tmp_path / "export.npz", embeddings=np.eye(3, 8), labels=[0, 0, 1], patient_ids=patient_ids)
+    report = check_source(tmp_path / "export.npz", SourceOptions(validation_fraction=0, test_fraction=0))
+    assert report.patient_indices.tolist() == [0, 0, 1]
+    assert report.patient_ids[0] == patient_ids[1].lower()
+    assert not hash_patient_id(wrapped_format.format("-1"))
+
+
+def test_id_in_a_spreadsheets_text_syntax_bears_the_costs_of_its_hash_in_release_0_5_0():
+    patients = PatientSecret(bytes(32)).hash_patients(['="0012"', "'0012a"], None)
+    assert 0x41112F18D7297D56 in patients.hashes[0].tolist() and 0x4FEE07BB4319E533 in patients.hashes[1].tolist()
+
+
 def test_hashes_are_those_that_release_0_5_0_has_stored():
     patients = PatientSecret(bytes(32)).hash_patients(["0000001a", "1a", "7"], None)
     padded_hash, plain_hash, numeric_hash = 0xDB85225D340E3FF3, 0xD34E2915BF891315, 0xD8B5AE69306EB4A5

@@ -25,7 +25,7 @@ from padsum.datasets.dataset import (
     read_manifest,
 )
 from padsum.datasets.patient_traits import Traits, are_traits_unrelated, collect_traits
-from padsum.datasets.splits import compute_spelling_key, list_padded_spellings
+from padsum.datasets.splits import compute_spelling_key, list_padded_spellings, unwrap_text_cell
 from padsum.datasets.writer import iterate_row_batches
 
 SECRET_BYTES: Final = 32
@@ -74,8 +74,11 @@ class PatientSecret:
         earlier_hashes = {value for _, value in earlier.pairs} if earlier else set()
         hashes = np.zeros((len(indices), 1 + ALIAS_COUNT), np.uint64)
         for patient_id, index in indices.items():
-            spellings = dict.fromkeys([patient_id, *list_padded_spellings(patient_id, ALIAS_COUNT)])
-            values = sorted(map(self._hash_spelling, spellings), key=lambda value: value not in earlier_hashes)
+            # 0.5.0 has also hashed a spreadsheet's text syntax with the ID.
+            own_spellings = unwrap_text_cell(patient_id), patient_id
+            spellings = [*dict.fromkeys([*own_spellings, *list_padded_spellings(patient_id, ALIAS_COUNT)])]
+            values = list(map(self._hash_spelling, spellings[: 1 + ALIAS_COUNT]))
+            values.sort(key=lambda value: value not in earlier_hashes)
             # The order of the aliases would show the number of zeros.
             hashes[index, : len(values)] = np.array([values[0], *sorted(values[1:])], np.uint64)
         return HashedPatients(hashes, np.array([indices[patient_id] for patient_id in patient_ids], np.intp))

@@ -22,6 +22,7 @@ from padsum.datasets.splits import (
     hash_patient_id,
     list_canonical_keys,
     number_patients,
+    unwrap_text_cell,
 )
 
 # Arguments: the number of items read so far, and their total.
@@ -79,7 +80,10 @@ def build_report(
             digests += result.digest
             patient_digests.append(item_patients)
             patient_id, digest = item_ids[not item_patients[0]], item_patients[0] or item_patients[1]
-            spellings.setdefault(digest[DIGEST_SIZE // 2 :], canonicalize_spelling(patient_id))
+            key, spelling = digest[DIGEST_SIZE // 2 :], canonicalize_spelling(patient_id)
+            # The plain spelling follows from a wrapped one, whose hash of 0.5.0 would otherwise be lost.
+            if key not in spellings or (key and unwrap_text_cell(spelling) != spelling):
+                spellings[key] = spelling
             embedded_count += result.features is not None
 
     indices = np.flatnonzero(is_usable)

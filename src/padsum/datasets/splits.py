@@ -27,12 +27,14 @@ _PLACEHOLDER_KEYS: Final = {
 _PLACEHOLDER_PATTERN: Final = re.compile(r"#(\D+|div/0)[!?]|#(\D/\D|nv)|err:\d{3}|\\n|-1([.,]0+)?")
 _NUMERIC_ID_PATTERN: Final = re.compile(r"(\d+)([.,]0{1,2})?")
 _FLOAT_ID_PATTERN: Final = re.compile(r"[0-9](\.[0-9]+)?e\+[0-9]{2}")
+# A formula or a leading apostrophe keeps a spreadsheet from reading an ID as a number.
+_TEXT_CELL_PATTERN: Final = re.compile(r"=\"(.*)\"|'([^']*)")
 _PADDING_CHARACTERS: Final = "".join(map(chr, (*range(0x21), *range(0x7F, 0xA0))))  # Control characters and the space.
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
 def is_unknown_patient(patient_id: str) -> bool:
-    text = canonicalize_spelling(patient_id)
+    text = unwrap_text_cell(canonicalize_spelling(patient_id))
     return get_name_key(text) in _PLACEHOLDER_KEYS or _PLACEHOLDER_PATTERN.fullmatch(text) is not None
 
 
@@ -51,9 +53,15 @@ def canonicalize_spelling(text: str) -> str:
     return f"{Decimal(text):f}" if _FLOAT_ID_PATTERN.fullmatch(text) else text
 
 
+def unwrap_text_cell(spelling: str) -> str:
+    """Return the result of `canonicalize_spelling` for the text in ="007" or '007, or else `spelling`."""
+    match = _TEXT_CELL_PATTERN.fullmatch(spelling)
+    return canonicalize_spelling(match[1] or match[2] or "") if match else spelling
+
+
 def canonicalize_id(text: str) -> str:
     """Also remove the leading zeros of an ID that is no number: 007A and 7a are equal."""
-    spelling = canonicalize_spelling(text)
+    spelling = unwrap_text_cell(canonicalize_spelling(text))
     return spelling[:-1].lstrip("0") + spelling[-1:]
 
 
