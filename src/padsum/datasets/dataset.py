@@ -107,6 +107,8 @@ class Dataset:
     importer_version: str = field(default="", compare=False)
     patient_secret_id: str = ""
     attribute_names: tuple[str, ...] = ()
+    # The import's two options, which no record affects. Releases up to 0.5.0 stored only `split_fractions`.
+    requested_fractions: tuple[float, float] | None = None
 
     @property
     def has_patients(self) -> bool:
@@ -157,6 +159,7 @@ class DatasetManifest(_Versioned, frozen=True):
     attribute_names: tuple[str, ...] = ()
     alias_count: int = 0
     has_absent_labels: bool = False
+    requested_fractions: tuple[float, float] | None = None
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -287,4 +290,5 @@ def load_dataset(directory: Path) -> Dataset:
         manifest.importer_version,
         manifest.patient_secret_id,
         manifest.attribute_names,
+        manifest.requested_fractions,
     )

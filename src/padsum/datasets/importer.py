@@ -154,8 +154,10 @@ def import_dataset(
             template, importer_version=version("padsum"), patient_secret_id=secret_id, attribute_names=attribute_names
         )
         is_split_by_id = (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient
-        if is_split_by_id and report.has_canonical_splits:
-            template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))
+        fractions = options.validation_fraction, options.test_fraction
+        # A daemon of 0.5.0 reads this import too, and takes `split_fractions` as proof that no patient has moved.
+        split_fractions = fractions if is_split_by_id and report.has_canonical_splits else None
+        template = replace(template, split_fractions=split_fractions, requested_fractions=fractions)
         write_datasets([DatasetStream(output_directory, template, batches_by_split)])
         return ImportReport(load_dataset(output_directory), report)
 

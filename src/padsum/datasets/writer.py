@@ -151,6 +151,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         label_policy=template.label_policy,
         selection=template.selection,
         split_fractions=template.split_fractions,
+        requested_fractions=template.requested_fractions,
         importer_version=template.importer_version,
         patient_secret_id=template.patient_secret_id,
         attribute_names=template.attribute_names,

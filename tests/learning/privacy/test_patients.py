@@ -17,9 +17,11 @@ from padsum.learning.privacy.ledger import LEDGER_NAME
 from padsum.learning.privacy.patients import PatientRecord, get_record_path
 from padsum.learning.progress import SPLITS
 from padsum.protocol.costs import SiteCosts
+from tests.support.images import write_images
 from tests.support.learning import (
     ConstantTrainer,
     advance_model,
+    advance_to,
     build_contributor,
     build_dataset,
     build_examples,
@@ -437,3 +439,37 @@ def test_record_detects_that_another_spelling_of_an_id_has_moved_its_patient(
     is_read = PatientRecord(tmp_path / "record", second, split_costs).row_masks is None
     assert is_read == (first_split == second_split == "train")
     assert (first.split_fractions == second.split_fractions == (0.3, 0.3)) == keeps_split
+
+
+@pytest.mark.parametrize(
+    ("patient_id", "split"), [("p10", ""), ("p\u200b10", ""), ("p10", "test")], ids=["plain", "spelling", "split"]
+)
+def test_one_patient_does_not_decide_whether_other_fractions_are_refused(tmp_path, patient_id, split):
+    write_images(tmp_path, ["0.png", "1.png", "2.png"])
+    rows = f"file,patient,split,mass\n0.png,a,,0\n1.png,b,,1\n2.png,{patient_id},{split},1\n"
+    (tmp_path / "labels.csv").write_text(rows)
+    for fraction in (0.1, 0.3, 0.1):
+        options = SourceOptions(validation_fraction=fraction, test_fraction=fraction)
+        dataset = import_dataset(tmp_path, tmp_path / "dataset", options=options, worker_count=1).dataset
+        record = PatientRecord(tmp_path / "record", dataset, TRAIN_COSTS)
+        assert record.has_other_fractions == (fraction == 0.3)
+        if not record.has_other_fractions:
+            record.store_rows()
+
+
+def test_new_train_patient_is_left_out_once_another_split_has_cost_more(tmp_path):
+    model = advance_to(create_model(build_job()), "test")
+    contributor = build_contributor(tmp_path, dataset=FIRST_DATASET)
+    upload_update(contributor, model)
+    contributor.close()
+    # Patient 15 of the test split may have become patient 20.
+    contributor = build_contributor(tmp_path, dataset=select_dataset([*range(20), 40, 41], test=range(32, 40)))
+    contributor.compute(model)
+    assert "leaves out 2 images" in contributor.local_problem
+
+
+def test_record_that_lacks_a_logged_import_admits_only_the_train_split(tmp_path, model):
+    """The other import may have had the validation and test patients in the train split, with other images."""
+    logged_ids = FIRST_DATASET.revision, "other"
+    for _ in range(2):
+        assert list_left_out_rows(tmp_path, FIRST_DATASET, model, logged_ids) == list(range(20, 40))

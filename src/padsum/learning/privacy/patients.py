@@ -50,7 +50,7 @@ class PatientRecord:
     charges so far, in the order of SPLIT_NAMES, and `logged_ids` the imports that it is known to have read.
 
     `row_masks` has one mask per split, or is None if the job may read all rows. With `has_other_fractions`, the
-    options of two imports give the same IDs other splits.
+    two imports have other options for the splits' sizes.
     """
 
     def __init__(
@@ -64,7 +64,7 @@ class PatientRecord:
         self._path = path
         self._stored: _StoredPatients | None = (earlier and earlier._stored) or _read_record(path)
         self.import_id = dataset.revision
-        rows, fractions = _describe_rows(dataset), dataset.split_fractions
+        rows, fractions = _describe_rows(dataset), dataset.requested_fractions or dataset.split_fractions
         stored = self._stored or _StoredPatients(FORMAT_VERSION, rows.tobytes(), fractions)
         self.has_other_fractions = len({fractions, stored.split_fractions} - {None}) > 1
         is_read, unread_rows = np.ones(len(rows), bool), rows[:0]
