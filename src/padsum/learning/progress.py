@@ -392,9 +392,23 @@ class JobProgress(msgspec.Struct, frozen=True):
 
     def _get_inherited_cost(self, split: Split) -> float:
         """Return the budget that the job leaves unspent, so that its epsilon covers a reused statistic too."""
-        if split != "train" or self.statistic is None or self.statistic.job_id == self.job_id or not self.budget:
+        if split != "train" or self.statistic is None or not self.budget:
             return 0.0
-        return min(self.statistic.cost, get_statistic_cost(self.budget))
+        share, is_own = get_statistic_cost(self.budget), self.statistic.job_id == self.job_id
+        if self.limits_training_cost:
+            return max(share - self.statistic.cost * is_own, 0.0)
+        return 0.0 if is_own else min(self.statistic.cost, share)
+
+    @property
+    def limits_training_cost(self) -> bool:
+        """Whether training never spends the statistic's share, which a hospital's own epsilon assumes."""
+        return self.format_version >= 7 and self.job.has_center and self.job.hospital_level == "label"
+
+    def compute_unspent_share(self, statistic_cost: float) -> float:
+        """Return what `compute_round_cost` would let training take from a hospital's share for the statistic."""
+        if self.kind != "training" or not self.limits_training_cost:
+            return 0.0
+        return max(get_statistic_cost(self.budget) - self._get_inherited_cost("train") - statistic_cost, 0.0)
 
     def _needs_centering(self) -> bool:
         # With hospital-level noise on the whole vector, the error of the center would exceed its norm.

@@ -15,9 +15,10 @@ from padsum.learning.model import GlobalModel, ModelError, create_model, load_mo
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.protocol.costs import PrivacyCosts
 from padsum.protocol.roster import Member, Roster
-from padsum.protocol.weights import NEGLIGIBLE_LIMIT
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, choose_weight_limit
 from tests.support.learning import (
     NO_PRIVACY,
+    advance_model,
     advance_to,
     build_contributor,
     build_dataset,
@@ -56,6 +57,34 @@ def test_the_statistic_and_the_training_of_either_job_fit_into_one_budget():
     np.testing.assert_array_equal(second.statistic.pack_values(), first.statistic.pack_values())
     np.testing.assert_array_equal(second.parameters[: second.job.feature_count], first.statistic.center)
     assert second.update_job(replace(second.job, rounds=50)).statistic is not None
+
+
+@pytest.mark.parametrize("case", ["cheaper statistic", "raised epsilon", "absent site", "no statistic"])
+def test_an_extended_job_spends_no_part_of_the_statistics_share_on_training(tmp_path, case):
+    job, contributor = build_job(rounds=6, evaluation_interval=0), build_contributor(tmp_path)
+    model = create_model(replace(job, privacy=PrivacySettings(epsilon=1.0)))
+    if case == "cheaper statistic":
+        model = create_model(job).reuse_statistic(advance_to(model, "training"))
+    elif case == "raised epsilon":
+        upload_update(contributor, model)
+        model = advance_to(model, "training").update_job(job)
+    elif case == "absent site":
+        model = advance_to(create_model(job), "training")
+    else:
+        model, _, _ = run_job(create_model(replace(job, rounds=2)), dropout_count=5)
+        model = model.update_job(job)
+    assert (model.statistic is None) == (case == "no statistic")
+    statistic_cost = contributor.ledger.get_job_cost("train", model.job_id)
+    for round_count in (10, 20, 40, 80):
+        while not model.is_finished:
+            limit, _ = choose_weight_limit({0: contributor.get_weight(model)}, 1, 1)
+            upload_update(contributor, model, model.plan_encoding(10, limit), 10)
+            model = advance_model(model)
+        model = model.update_job(replace(job, rounds=round_count))
+        contributor.close()
+        contributor = build_contributor(tmp_path)
+    training_cost = contributor.ledger.get_job_cost("train", model.job_id) - statistic_cost
+    assert 0.8 < training_cost / model.progress.budget <= 0.885
 
 
 def test_a_job_without_three_quarters_of_the_sites_finishes_unwhitened():

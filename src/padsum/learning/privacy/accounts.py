@@ -67,7 +67,8 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
     `assumed_budget` is that of the site's own limit per job, or 0 if it permits jobs without privacy. It stands in for
     the budget of an uncertain job of which nothing else is known. `updated_budget` is that of the latest signed update
-    that the site has seen, which a recovery may take from the log. A data set's copy has neither of the two.
+    that the site has seen, which a recovery may take from the log. `statistic_cost` is what the feature statistic had
+    cost at the first reservation for training. A data set's copy has none of the three.
     """
 
     state: AccountState = "seen"
@@ -85,6 +86,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     restore_count: Count = 0
     assumed_budget: Amount | None = None
     updated_budget: UpdatedBudget | None = None
+    statistic_cost: Amount | None = None
 
     @property
     def lacks_settings(self) -> bool:
@@ -161,6 +163,9 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def get_cost(self, split: Split) -> float:
         return max(self.costs.get(split, 0.0), self.logged_costs.get(split, 0.0))
 
+    def get_statistic_cost(self) -> float:
+        return self.get_cost("train") if self.statistic_cost is None else self.statistic_cost
+
     def add_logged_costs(self, logged: SiteCosts | None, has_all_charges: bool) -> "JobAccount":
         """Follow the log, which lacks the job if `logged` is None.
 
@@ -226,6 +231,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             max(self.restore_count, other.restore_count),
             max((item for item in (self.assumed_budget, other.assumed_budget) if item is not None), default=None),
             max(filter(None, (self.updated_budget, other.updated_budget)), default=None),
+            min((item for item in (self.statistic_cost, other.statistic_cost) if item is not None), default=None),
         )
 
     def _get_charged_selections(self) -> dict[str, PatientSelection]:

@@ -387,13 +387,14 @@ class HospitalBudget:
         """Return the highest weight that the next upload can have."""
         if not progress.job.privacy.enabled:
             return 1.0
+        account = self.ledger.get_account(progress.job_id)
         if progress.kind == "centering":
             # One charge covers all attempts, so at most one of them may be revealed.
-            account = self.ledger.get_account(progress.job_id)
             roster = self.membership.count_enrollments(progress.job.hospital_ids)
             is_repeatable = can_reveal_twice(account.statistic_roster or roster, roster, self._collusion_threshold)
             return float(not (account.has_trained or is_repeatable))
-        cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
+        unspent_cost = progress.compute_unspent_share(account.get_statistic_cost())
+        cost = progress.compute_round_cost(account.get_cost(progress.split) + unspent_cost)
         if progress.is_released_once:
             # The model counts a repeat, even for a hospital that missed an attempt under a lower epsilon.
             return math.sqrt(min(cost, progress.round_cost) / progress.max_round_cost)
@@ -542,6 +543,8 @@ class HospitalBudget:
             self._jobs[progress.job_id].has_all_charges = not account.spent_cost
         budget, is_unprotected = max(account.budget, progress.budget), not progress.job.privacy.enabled
         account = replace(account, has_trained=account.has_trained or progress.kind == "training")
+        if progress.kind == "training" and progress.limits_training_cost:
+            account = replace(account, statistic_cost=account.get_statistic_cost())
         if progress.kind == "centering":
             roster = self.membership.count_enrollments(progress.job.hospital_ids)
             account = replace(account, statistic_roster=account.statistic_roster or roster)
