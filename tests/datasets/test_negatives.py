@@ -16,6 +16,7 @@ from padsum.datasets.summary import describe_dataset
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.operations.study_jobs import build_count_job
+from tests.support.cluster import run_padsum
 from tests.support.images import write_images
 from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_contributor
@@ -236,3 +237,16 @@ def test_job_of_an_earlier_release_goes_on_after_the_import_of_the_upgrade(tmp_p
     contributor.site.datasets = {"default": dataset}
     with pytest.raises(JobRefusedError, match="may count as negative") if cluster_version == 2 else nullcontext():
         contributor.check_job(model)
+
+
+def test_table_of_a_finding_and_its_negation_needs_no_option(tmp_path):
+    dataset = import_site(tmp_path, ["pneumonia", "no pneumonia"], label_names=())
+    build_contributor(dataset=dataset).check_job(create_model(api.build_job(**get_job_fields(dataset))))
+
+
+@pytest.mark.parametrize(("absent", "has_warning"), [(None, True), ("negative", False)])
+def test_job_start_says_that_its_own_data_set_would_refuse_the_job(tmp_path, absent, has_warning):
+    import_site(tmp_path, ["pneumonia", "mass"], label_names=(), absent=absent)
+    (directory,) = (path.parent for path in tmp_path.rglob("dataset.json"))
+    result = run_padsum("job", "start", tmp_path / "no-bundle", "--data", directory, expected_exit_code=2)
+    assert ("--absent negative" in result.stdout) == has_warning

@@ -43,7 +43,10 @@ LabelMapOption = Annotated[
 ]
 AbsentOption = Annotated[
     Literal["missing", "negative"] | None,
-    typer.Option(help="The value of a label that never occurs in the table. Without --label, that of any job."),
+    typer.Option(
+        help="The value of a label that never occurs in the table. Without --label, negative declares that each cell "
+        "names all findings."
+    ),
 ]
 OtherFindingsOption = Annotated[
     Literal["missing", "negative"] | None,

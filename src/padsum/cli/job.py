@@ -51,6 +51,8 @@ def start_job(
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
     from padsum.api.calls import call_coordinators
+    from padsum.datasets.dataset import read_manifest
+    from padsum.datasets.policy import describe_undeclared_labels
     from padsum.operations import jobs
     from padsum.operations.continuation import omit_removed_hospitals, read_job_settings
 
@@ -61,6 +63,8 @@ def start_job(
     named_trainer = jobs.read_job_keys(job_path, assignments).get("trainer")
     base_job = read_job_settings(weights_path, named_trainer) if has_same_settings and weights_path else None
     job = jobs.build_job(job_path, assignments, base_job=base_job, data_directory=data_directory)
+    if data_directory and (problem := describe_undeclared_labels(read_manifest(data_directory).selection, job.labels)):
+        typer.echo(f"A site with an import like {data_directory} refuses this job: that data set {problem}.")
     if base_job is not None and base_job.hospital_ids and job.hospital_ids == base_job.hospital_ids:
         job = call_coordinators(directory, lambda client: omit_removed_hospitals(client, job, typer.echo))
     _submit_job(directory, job, weights_path, is_dry_run)

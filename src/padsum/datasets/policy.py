@@ -7,7 +7,7 @@ from typing import Final, Literal, TypeAlias
 
 import msgspec
 
-from padsum.datasets.names import get_name_key, normalize_name
+from padsum.datasets.names import get_name_key, is_negation, normalize_name
 
 LabelMeaning: TypeAlias = Literal["missing", "negative", "positive"]
 VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
@@ -89,7 +89,12 @@ def list_undeclared_labels(selection: Selection, labels: Iterable[str]) -> list[
 
 def describe_undeclared_labels(selection: Selection, labels: Collection[str]) -> str | None:
     """Return why a data set's cases of one of `labels` may be false negatives for another, or None."""
-    if len(labels) == 1 or not (names := list_undeclared_labels(selection, labels)):
+    names = [
+        name
+        for name in list_undeclared_labels(selection, labels)
+        if not all(other == name or is_negation(other, name) or is_negation(name, other) for other in labels)
+    ]
+    if not names:
         return None
     return (
         f"joins no job with several labels, since its import does not say whether other findings rule out {names}; "
