@@ -426,7 +426,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The simulation could not see a replica without its aggregates](simulation-missed-deferred-copies.md)
 - [A second simulation trained a module's old code](simulation-of-an-edited-module.md)
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
-- [A table of one finding gives false negatives (open)](single-finding-table-gives-false-negatives.md)
+- [A table of one finding gave false negatives](single-finding-table-gives-false-negatives.md)
 - [A site listed a finished job as stopped](site-called-a-finished-job-stopped.md)
 - [A site's commands took an earlier job than its current one](site-commands-took-earlier-job.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)

@@ -5,7 +5,7 @@ By a model that did not write the change. The two new fixes are by that model, a
 ## Found
 
 - Fixed: [a decision before the first job had no copy](../bugs/decision-before-the-first-job-had-no-copy.md), and [an unseeded `random.Random` repeated](../bugs/fork-repeated-an-unseeded-generator.md).
-- Open: [a table of one finding gives false negatives](../bugs/single-finding-table-gives-false-negatives.md).
+- Fixed later: [a table of one finding gave false negatives](../bugs/single-finding-table-gives-false-negatives.md).
 
 ## What held
 
