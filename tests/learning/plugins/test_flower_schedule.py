@@ -1,5 +1,6 @@
 """Schedules outside of a strategy's `configure_train`, against what Flower's own loop sends."""
 
+import socket
 from contextlib import closing
 from dataclasses import replace
 
@@ -11,12 +12,14 @@ from padsum.datasets.synthetic import write_synthetic_archive
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.preparation import SCHEDULE_OPTION, prepare_job
 from padsum.learning.trainer import TrainerError
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_job
 
 pytest.importorskip("flwr.serverapp.strategy")
 
 from flwr.common import Message, MetricRecord, RecordDict
 
+from padsum.learning.plugins.flower_schedule import decode_schedule
 from padsum.learning.plugins.flower_server import RecordingGrid, _replace_server_runtime, is_train_message
 from tests.learning.plugins.test_flower_app import CONTEXT, EXAMPLES, SCHEDULING_SERVER, write_project
 
@@ -214,6 +217,91 @@ def test_synthetic_replies_change_no_file(tmp_path, caplog):
     job = start_job(tmp_path, prologue + build_server(LOOP, statement))
     assert SCHEDULE_OPTION in job.trainer_options and not caplog.records
     assert [path.read_text() for path in directory.iterdir()] == ["earlier"] * 4
+
+
+def build_long_server(setup, statement):
+    """The rate falls in each of 30 rounds, after `statement`. `setup` precedes the first message."""
+    template = LOOP.replace("range(1, 7)", "range(1, 31)").replace("    strategy, ", f"    {setup}\n    strategy, ")
+    return build_server(template, f"{statement}\n        rate *= 0.9")
+
+
+def count_rates(job):
+    return len(decode_schedule(job.trainer_options.get(SCHEDULE_OPTION, "{}")).get("config", {}).get("lr", "1"))
+
+
+EARLY_STOP = """value = SIGN * metrics[NAME]
+        best, count = (value, 0) if value < best - 1e-3 else (best, count + 1)
+        if count == 3 or -value > 0.95:
+            break"""
+
+
+@pytest.mark.parametrize(
+    ("setup", "statement"),
+    [
+        ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "1").replace("NAME", "'train_loss'")),
+        ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "-1").replace("NAME", "'accuracy'")),
+        ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "-1").replace("NAME", "'val_AUC'")),
+        ("pass", "if len(replies) < 10:\n            continue"),
+        ("import queue; events = queue.Queue(2)", "events.put(number); events.join()"),
+        ("import multiprocessing; events = multiprocessing.Queue(2)", "events.put(number)"),
+        ("from safetensors.numpy import save_file", "save_file({'a': np.ones(1)}, 'model.safetensors')"),
+    ],
+    ids=["loss", "accuracy", "other score", "minimum of replies", "queue", "process queue", "safetensors"],
+)
+def test_whole_schedule_is_found(tmp_path, monkeypatch, caplog, setup, statement):
+    monkeypatch.chdir(tmp_path)
+    assert count_rates(start_job(tmp_path, build_long_server(setup, statement), rounds=30)) == 30
+    assert not caplog.records
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="with synthetic replies, a connection fails")
+def test_schedule_is_found_if_the_server_connects_to_a_tracker_in_each_round(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as tracker:
+        job = start_job(
+            tmp_path, build_long_server("import socket", f"socket.create_connection({tracker.getsockname()})")
+        )
+    with mark_known_issue():
+        assert count_rates(job) == 30
+
+
+def test_synthetic_replies_reach_no_file_or_tracker_through_native_code(tmp_path):
+    (directory := tmp_path / "outputs").mkdir()
+    np.save(directory / "model.npy", np.zeros(4))
+    (directory / "best").write_text("earlier")
+
+    def read_files():
+        return {path.name: (path.read_bytes(), path.stat().st_mode) for path in directory.iterdir()}
+
+    expected, modification_time = read_files(), (directory / "best").stat().st_mtime_ns
+    with socket.create_server(("127.0.0.1", 0)) as tracker:
+        address = socket.AF_INET.to_bytes(2, "little") + tracker.getsockname()[1].to_bytes(2) + bytes([127, 0, 0, 1])
+        setup = (
+            f"import ctypes, os, shutil; os.chdir({str(directory)!r}); library = ctypes.CDLL(None); "
+            "history = np.load('model.npy', mmap_mode='r+')"
+        )
+        statement = (
+            "history += 1; history.flush(); assert history[0] == number; shutil.copy2('model.npy', 'best'); "
+            "library.fopen(b'best', b'w'); library.truncate(b'best', 0); library.chmod(b'best', 0); "
+            f"library.unlink(b'best'); library.connect(library.socket(2, 1, 0), {address + bytes(8)}, 16)"
+        )
+        assert count_rates(start_job(tmp_path, build_long_server(setup, statement))) == 30
+        tracker.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            tracker.accept()
+    assert read_files() == expected and (directory / "best").stat().st_mtime_ns == modification_time
+
+
+@pytest.mark.parametrize(
+    ("setup", "expected"),
+    [
+        ("import platform; platform.machine = lambda: 'other'", "its writes could not be discarded"),
+        ("from padsum.learning.plugins import flower_probe; flower_probe._TIMEOUT_S = 1", "taken over 1 s"),
+    ],
+    ids=["no filter", "own alarm"],
+)
+def test_server_is_ended_without_a_filter_or_after_the_timeout(tmp_path, caplog, setup, expected):
+    start_job(tmp_path, build_long_server(f"import signal; {setup}", "signal.alarm(0); signal.pause()"))
+    assert expected in caplog.text
 
 
 def test_simulated_job_follows_the_schedule(tmp_path):

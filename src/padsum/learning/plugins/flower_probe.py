@@ -2,27 +2,35 @@
 
 import os
 import random
-import signal
 import sys
 import time
 from collections.abc import Iterable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import islice
-from typing import IO, Any, Final, NoReturn
+from typing import IO, Any, Final, Literal, NoReturn, TypeAlias
 
 import msgspec
 import numpy as np
+import psutil
 from flwr.common import Array, ArrayRecord, Context, Message, MetricRecord, RecordDict
 
+from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.flower_server import RecordingGrid, copy_configs, is_train_message
 from padsum.learning.plugins.sandbox import discard_output
 
 _TIMEOUT_S: Final = 60
 _MAX_ROUND_COUNT: Final = 2000
-_REPLY_COUNT: Final = 3  # The server's aggregation takes time for each.
+# A server may require many replies, but its aggregation takes time for each.
+_MIN_REPLY_COUNT: Final = 3
+_MAX_REPLY_COUNT: Final = 20
+_MAX_REPLY_BYTES: Final = 2**22
 _METRIC_NAMES: Final = ("loss", "train_loss", "eval_loss", "accuracy")
+_SCORE_WORDS: Final = ("acc", "auc", "auroc", "auprc", "dice", "f1", "iou", "precision", "recall", "score")
 _ARRAY_RECORD_WORDS: Final = ("array", "model", "param", "weight")
+
+_Trend: TypeAlias = Literal["improving", "falling", "rising"]
+_TRENDS: Final[tuple[_Trend, ...]] = ("improving", "improving", "falling", "rising")
 
 
 class SentRound(msgspec.Struct, frozen=True):
@@ -39,16 +47,17 @@ class Probe:
 
 
 class ProbingGrid(RecordingGrid):
-    """The first train message ends the ServerApp as usual, but only after it has gone on in three forks.
+    """The first train message ends the ServerApp as usual, but only after it has gone on in four forks.
 
-    In the first two `probes`, all metrics fall and the arrays stay. In the third, both rise.
+    In the first two `probes`, losses fall and scores rise steadily, so that no early stopping applies. In the third,
+    all metrics fall to a plateau. In the fourth, they rise, and the arrays change.
     """
 
     def __init__(self) -> None:
         super().__init__()
         self.probes: list[Probe] = []
         self._output: IO[bytes] | None = None  # Only a fork has one.
-        self._is_rising = False
+        self._trend = _TRENDS[0]
         self._round_count = self._last_node_id = 0
         self._pending_replies: dict[str, Message] = {}
 
@@ -67,7 +76,9 @@ class ProbingGrid(RecordingGrid):
         return self.pull_messages(self.push_messages(messages))
 
     def push_messages(self, messages: Iterable[Message], **_: object) -> list[str]:
-        sent = list(islice(messages, _REPLY_COUNT))
+        sent = list(islice(messages, _MAX_REPLY_COUNT))
+        byte_count = sum(record.count_bytes() for item in sent[:1] for record in item.content.array_records.values())
+        del sent[max(_MIN_REPLY_COUNT, _MAX_REPLY_BYTES // max(byte_count, 1)) :]
         if self._output is None and not (sent and is_train_message(sent[0]) and self._start_forks()):
             super().push_messages(sent)
         if sent and is_train_message(sent[0]):
@@ -89,36 +100,44 @@ class ProbingGrid(RecordingGrid):
         """Return True in each fork. Return False in this process, once `probes` has their results."""
         random_state, forks = random.getstate(), []
         with ExitStack() as stack:
-            for is_rising in (False, False, True):
+            for trend in _TRENDS:
                 descriptor = os.memfd_create("probe")
                 if not (process_id := os.fork()):
                     stack.pop_all()
-                    self._output, self._is_rising = open(descriptor, "wb", buffering=0), is_rising  # noqa: SIM115
+                    self._output, self._trend = open(descriptor, "wb", buffering=0), trend  # noqa: SIM115
                     self._prepare_fork(descriptor)
                     random.setstate(random_state)  # Python reseeds a fork.
                     return True
                 forks.append((process_id, stack.enter_context(open(descriptor, "rb"))))
-            self.probes = [_read_probe(*item) for item in forks]
+            deadline = get_monotonic_time() + _TIMEOUT_S
+            self.probes = [_read_probe(*item, deadline) for item in forks]
         return False
 
     def _prepare_fork(self, descriptor: int) -> None:
-        signal.signal(signal.SIGALRM, signal.SIG_DFL)
-        signal.alarm(_TIMEOUT_S)
-        discard_output(descriptor)
+        try:
+            discard_output(descriptor)
+        except Exception as error:  # The ServerApp might handle it, and go on.
+            self._end_fork(f"its writes could not be discarded: {error}")
         if torch := sys.modules.get("torch"):
             torch.set_num_threads(1)  # A fork lacks OpenMP's threads, and would wait for them.
         time.sleep = lambda _: None
-        # The names of the client's metrics are unknown, so every record has every name.
+        # The names of the client's metrics are unknown, so every record has every name. Flower's aggregation would
+        # add the replies' own metrics to such a value.
         get_metric, has_metric = MetricRecord.__getitem__, MetricRecord.__contains__
         for name, method in {
-            "__getitem__": lambda record, key: get_metric(record, key) if has_metric(record, key) else self._metric,
-            "__contains__": lambda *_: True,
+            "__getitem__": lambda record, key: (
+                get_metric(record, key) if has_metric(record, key) else self._compute_metric(key)
+            ),
+            "__contains__": lambda record, key: has_metric(record, key) or key not in _METRIC_NAMES,
         }.items():
             setattr(MetricRecord, name, method)
 
-    @property
-    def _metric(self) -> float:
-        return 0.6 * self._round_count if self._is_rising else 0.5 / self._round_count**3
+    def _compute_metric(self, name: str) -> float:
+        if self._trend != "improving":
+            return 0.6 * self._round_count if self._trend == "rising" else 0.5 / self._round_count**3
+        if any(word in name.lower() for word in _SCORE_WORDS):
+            return 0.05 + 0.004 * self._round_count
+        return 1 + 0.02 * (_MAX_ROUND_COUNT - self._round_count)
 
     def _record_round(self, message: Message) -> None:
         if self._round_count == _MAX_ROUND_COUNT:
@@ -129,12 +148,14 @@ class ProbingGrid(RecordingGrid):
     def _create_reply(self, message: Message) -> Message:
         strategies = self.strategy_calls[0].list_strategies() if self.strategy_calls else []
         count_names = {"num-examples", *(getattr(item, "weighted_by_key", "num-examples") for item in strategies)}
-        metrics = dict.fromkeys(_METRIC_NAMES, self._metric) | dict.fromkeys(count_names, 10 + 10 * self._is_rising)
+        is_rising = self._trend == "rising"
+        metrics = {name: self._compute_metric(name) for name in _METRIC_NAMES}
+        metrics |= dict.fromkeys(count_names, 10 + 10 * is_rising)
         content = RecordDict({"metrics": MetricRecord({**metrics})})
         for name, record in message.content.array_records.items() if is_train_message(message) else ():
             content[name] = arrays = ArrayRecord()
             for key, array in record.items():
-                is_changed = self._is_rising and array.dtype.startswith("float")
+                is_changed = is_rising and array.dtype.startswith("float")
                 arrays[key] = Array(np.asarray(array.numpy() + 0.01 * self._round_count)) if is_changed else array
         content.__class__ = _ReplyContent  # Only now, since each assignment looks up its key.
         return Message(content, reply_to=message)
@@ -161,13 +182,18 @@ class _ReplyContent(RecordDict):  # type: ignore[misc, unused-ignore]
         return next(iter((self.array_records if is_array_record else self.metric_records).values()))
 
 
-def _read_probe(process_id: int, file: IO[bytes]) -> Probe:
-    exit_status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+def _read_probe(process_id: int, file: IO[bytes], deadline: float) -> Probe:
+    process = psutil.Process(process_id)
+    try:
+        failure = f"it has ended with exit_status={process.wait(max(deadline - get_monotonic_time(), 0))}"
+    except psutil.TimeoutExpired:
+        failure = f"it has taken over {_TIMEOUT_S} s"
+        process.kill()
+        process.wait()
     rounds: list[SentRound] = []
     file.seek(0)
     while (size := int.from_bytes(file.read(4))) and len(content := file.read(size)) == size:
         if isinstance(item := msgspec.msgpack.decode(content, type=SentRound | str), str):
             return Probe(rounds, item)
         rounds.append(item)
-    is_timeout = exit_status == -signal.SIGALRM
-    return Probe(rounds, f"it has taken over {_TIMEOUT_S} s" if is_timeout else f"it has ended with {exit_status=}")
+    return Probe(rounds, failure)

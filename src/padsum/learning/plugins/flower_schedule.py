@@ -5,6 +5,7 @@
 
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import combinations
 from typing import Any, TypeAlias
 
 from padsum.learning.plugins.flower_probe import Probe
@@ -34,12 +35,13 @@ def build_schedule(
     probes: Sequence[Probe], build_configs: Callable[[int], Configs], overridden_keys: Collection[str]
 ) -> ServerSchedule:
     """`probes` are those of a ProbingGrid, and `build_configs` gives what a hospital would use without a schedule."""
-    falling, repeated, rising = ([item.configs for item in probe.rounds] for probe in probes)
+    first, repeated, *others = ([item.configs for item in probe.rounds] for probe in probes)
     longest = max(probes, key=lambda probe: (len(probe.rounds), not probe.failure))  # A server may stop early.
     if len(message_types := sorted({item.message_type for item in longest.rounds})) > 1:
         return ServerSchedule(problem=f"the ServerApp sends the message types {message_types}, but a job has only one")
     # A value such as a time differs between equal probes too.
-    for name, key in sorted(_find_differences(falling, rising) - _find_differences(falling, repeated)):
+    differences = {item for pair in combinations((first, *others), 2) for item in _find_differences(*pair)}
+    for name, key in sorted(differences - _find_differences(first, repeated)):
         if key not in overridden_keys:
             return ServerSchedule(
                 problem=f"the ServerApp derives {key!r} in its record {name!r} from the clients' replies, which secure "
