@@ -126,6 +126,19 @@ def test_only_seeded_generators_of_the_import_repeat_their_numbers(open_trainer)
     assert first[3] == second[3] == np.float32(np.random.default_rng(42).random())
 
 
+def test_large_fixed_seeds_repeat_their_numbers(open_trainer):
+    pytest.importorskip("torch")
+    statement = """
+import torch, types
+def wrap(generator):
+    return types.SimpleNamespace(random=lambda: torch.rand(1, generator=generator).item())
+generators = [np.random.default_rng(2**127 + 5), *np.random.default_rng(2**100).spawn(1)]
+generators += [wrap(torch.Generator().manual_seed(0xDEADBEEFCAFEBABE)), np.random.default_rng().spawn(1)[0]]
+"""
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    assert np.equal(train_round(trainer, 1), train_round(trainer, 2)).tolist() == [True, True, True, False]
+
+
 def test_only_seeded_python_generators_of_the_import_repeat_their_numbers(open_trainer):
     statement = "from random import *\ngenerators = Random(), Random(None), Random(0), Random()\ngenerators[3].seed(0)"
     trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")

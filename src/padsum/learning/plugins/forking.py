@@ -4,6 +4,7 @@ import gc
 import importlib
 import os
 import random
+import re
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -15,21 +16,28 @@ from weakref import WeakValueDictionary
 import numpy as np
 import psutil
 
+from padsum.learning.plugins.module_cache import pinned_sources
 from padsum.learning.trainer import TrainerError
 
-# NumPy takes 128 bits from the operating system for a generator without a seed.
-_MIN_SYSTEM_ENTROPY = 2**96
-# `torch.Generator.seed` takes 64 bits from it, and leaves no other trace. The highest values are negative seeds.
+# `torch.Generator.seed` takes 64 bits from the operating system, and cannot be patched. So such a seed counts as none
+# only if the plug-in's source has that call. The highest values are negative seeds.
 _TORCH_SYSTEM_SEEDS = range(2**48, 2**64 - 2**48)
+_SEED_CALL_PATTERN = re.compile(rb"\.seed\(\s*\)")
 
 # By `id`, since a subclass may be unhashable.
 _unseeded_python_generators: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
+# What `secrets.randbits` has returned, from which NumPy takes the entropy of a generator without a seed.
+_system_seeds: set[int] = set()
 
 
 @contextmanager
 def record_unseeded_generators() -> Iterator[None]:
-    """Record each `random.Random` whose last seed is from the operating system. Its state does not show that."""
+    """Record each `random.Random` and NumPy seed from the operating system. No generator's state shows that."""
     set_seed, set_state = random.Random.seed, random.Random.setstate
+
+    def read_and_record(size: int) -> bytes:
+        _system_seeds.add(int.from_bytes(content := os.urandom(size)))
+        return content
 
     def seed_and_record(generator: random.Random, a: Any = None, version: int = 2) -> None:
         set_seed(generator, a, version)
@@ -41,7 +49,10 @@ def record_unseeded_generators() -> Iterator[None]:
         set_state(generator, state)  # A copy is created without a seed, and then gets its state.
         _unseeded_python_generators.pop(id(generator), None)
 
-    with mock.patch.multiple(random.Random, seed=seed_and_record, setstate=set_state_and_record):
+    with (
+        mock.patch.multiple(random.Random, seed=seed_and_record, setstate=set_state_and_record),
+        mock.patch("random._urandom", read_and_record),
+    ):
         yield
 
 
@@ -104,7 +115,7 @@ def _find_unseeded_generators() -> list[np.random.BitGenerator]:
     return [
         item
         for item in generators
-        if isinstance(entropy := getattr(item.seed_seq, "entropy", None), int) and entropy >= _MIN_SYSTEM_ENTROPY
+        if isinstance(entropy := getattr(item.seed_seq, "entropy", None), int) and entropy in _system_seeds
     ]
 
 
@@ -123,7 +134,8 @@ def _find_unseeded_torch_generators() -> list[Any]:
     generators.pop(id(torch.default_generator), None)
     default_seed = torch.Generator().initial_seed()
     seeds = ((item, item.initial_seed()) for item in generators.values())
-    return [item for item, seed in seeds if seed == default_seed or seed in _TORCH_SYSTEM_SEEDS]
+    calls_seed = any(map(_SEED_CALL_PATTERN.search, pinned_sources.values()))
+    return [item for item, seed in seeds if seed == default_seed or (calls_seed and seed in _TORCH_SYSTEM_SEEDS)]
 
 
 def _run_child(function: Callable[[], None]) -> int:
