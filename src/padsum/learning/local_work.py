@@ -319,5 +319,9 @@ def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Tra
     norm = math.sqrt(np.einsum("i,i", update, update, dtype=np.float64))
     if not math.isfinite(norm):
         raise NonFiniteUpdateError("the trainer returned NaN or infinite parameters")
+    # A warm-up may start at a rate of 0, and a site without rows has nothing to learn from.
+    expects_change = model.progress.training_count and (len(examples) or not model.job.has_data)
+    if not norm and expects_change and model.job.privacy.enabled and model.progress.format_version >= 7:
+        raise TrainerError("the trainer returned its input parameters unchanged")
     update *= np.float32(1 / max(norm, model.job.get_clip_norm()))
     return update

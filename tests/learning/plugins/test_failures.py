@@ -2,6 +2,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset, Examples
 from padsum.learning.bounded_statistics import VOTE_SIZE
@@ -60,6 +61,27 @@ def test_failure_at_a_minority_pauses_no_job(hospital_count, failing_count):
     plugins = [FailingTrainer(1 if index < failing_count else 1000) for index in range(hospital_count)]
     progress = run_until_detection(create_opaque_model(), plugins)
     assert progress.is_finished and find_learning_problem(progress) is None
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+def test_fit_that_returns_its_input_at_all_hospitals_is_detected():
+    progress = run_until_detection(create_opaque_model(), [ConstantTrainer(0)] * 40)
+    assert progress.plugin_failures.is_detected and progress.round_count <= 9
+
+
+@pytest.mark.parametrize(
+    ("cluster_version", "round_count", "row_count", "is_failure"),
+    [(2, 1, 20, True), (2, 0, 20, False), (2, 1, 0, False), (1, 1, 20, False)],
+    ids=["later round", "first round", "no rows", "format 6"],
+)
+def test_unchanged_parameters_are_a_failure_only_where_a_change_is_expected(
+    cluster_version, round_count, row_count, is_failure
+):
+    model, dataset = create_scoring_model(cluster_version), build_dataset(20)
+    model = model.replace_progress(replace(model.progress, training_count=round_count))
+    examples = Examples(dataset.train.features[:row_count], dataset.train.labels[:row_count])
+    result = compute_result(model, Dataset("test", model.job.labels, *[examples] * 3), ConstantTrainer(0))
+    assert bool(result.failure_signal) == ("unchanged" in str(result.error)) == is_failure
 
 
 def test_noise_of_a_small_budget_hides_failures_as_predicted():
