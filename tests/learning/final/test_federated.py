@@ -47,8 +47,7 @@ def test_intervals_cover_the_true_values(mean_size, prevalence, separation):
     for name, items in rows.items():
         is_covered, widths = np.transpose(items)
         assert is_covered.sum() >= 43, name
-        # With small hospitals, the sensitive specificity's mean width is 0.2, with a standard error of 0.005.
-        assert widths.mean() < (0.21 if name == "sensitive_specificity" else 0.2), name
+        assert widths.mean() < 0.2, name
 
 
 @pytest.fixture(scope="module")

@@ -50,7 +50,7 @@ def compute_federated_metrics(
     calibrations = given_calibration or fitting.fit_calibration(final)
     items = zip(fitting.decode_curves(final.test), thresholds, calibrations, prevalences, strict=True)
     return [
-        _analyze_curves(curves, edges, calibration, prevalence) if curves else None
+        _analyze_curves(curves, edges, calibration, prevalence, bool(final.test.model_format)) if curves else None
         for curves, edges, calibration, prevalence in items
     ]
 
@@ -111,8 +111,13 @@ def _estimate_mean(curves: NoisyCurves, value: float, deviation: float, patient_
 
 
 def _analyze_curves(
-    curves: NoisyCurves, thresholds: Values, calibration: LabelCalibration | None, prevalence: float
+    curves: NoisyCurves,
+    thresholds: Values,
+    calibration: LabelCalibration | None,
+    prevalence: float,
+    has_wilson_rates: bool,
 ) -> LabelMetrics | None:
+    """Before model format 7, the rates keep the bootstrap intervals that their reports have shown."""
     calibration = calibration and calibration.assume_prevalence(prevalence)
     edges = np.unique(thresholds)
     margin = _TAIL_MARGIN * (edges[-1] - edges[0])
@@ -126,6 +131,12 @@ def _analyze_curves(
         name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
         for name, value in _order_operating_points(values, calibration).items()
     }
+    if calibration and has_wilson_rates:
+        for point_name, threshold in zip(OPERATING_POINT_NAMES, calibration.thresholds, strict=True):
+            deviation = curves.share_deviations[0] / np.sqrt(max(np.count_nonzero(thresholds == threshold), 1))
+            for name in (f"{point_name}_sensitivity", f"{point_name}_specificity"):
+                rate = _estimate_mean(curves, intervals[name][0], deviation, _GRID * (1 - _GRID))
+                intervals[name] = rate.value, rate.low, rate.high
     intervals["auprc"] = _build_interval(*posterior.estimate_auprc(prevalence), counts)
     ratios = _estimate_ratios(analysis, posterior, prevalence, counts)
     estimates: dict[str, Estimate | None] = {
