@@ -146,6 +146,11 @@ async def _send_job(
         job = _prepare_private_plugin(job, await client.get_status(), report_warning)
     job = _record_initial_privacy(job, weights, source, roster.cluster_version, report_warning)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights, source)
+    if job.kind == "training" and SCHEDULE_OPTION in job.trainer_options and roster.cluster_version < 2:
+        report_warning(
+            "Hospitals of 0.5.0 ignore the ServerApp's schedule, and train with its first values in every round. "
+            "`padsum cluster-version` lists them."
+        )
     schedule = JobSchedule(**get_schedule_keys(job))
     while True:
         number = 1 if is_dry_run else await client.reserve_job_number()
