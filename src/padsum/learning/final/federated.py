@@ -133,7 +133,7 @@ def _analyze_curves(
     }
     if calibration and has_wilson_rates:
         for point_name, threshold in zip(OPERATING_POINT_NAMES, calibration.thresholds, strict=True):
-            deviation = curves.share_deviations[0] / np.sqrt(max(np.count_nonzero(thresholds == threshold), 1))
+            deviation = curves.share_deviations[0] / np.sqrt(np.count_nonzero(thresholds == threshold) or 1)
             for name in (f"{point_name}_sensitivity", f"{point_name}_specificity"):
                 rate = _estimate_mean(curves, intervals[name][0], deviation, _GRID * (1 - _GRID))
                 intervals[name] = rate.value, rate.low, rate.high
