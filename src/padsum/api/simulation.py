@@ -23,6 +23,7 @@ from padsum.datasets.label_alignment import declare_own_labels
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, PadsumError, check_range
 from padsum.learning.job import JobSpec, describe_unused_settings
+from padsum.learning.local_work import UnchangedParametersError
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import InvalidValuesError, IsolatedTrainer
 from padsum.learning.plugins.loading import get_module_name, load_trainer
@@ -135,7 +136,9 @@ def simulate_job(
 
 
 def _check_errors(saved_round: SavedRound) -> None:
-    errors, progress = saved_round.errors, saved_round.base_model.progress
+    # A plug-in may return its input in some rounds. The result's history shows whether they were too many.
+    errors = [item for item in saved_round.errors if not isinstance(item, UnchangedParametersError)]
+    progress = saved_round.base_model.progress
     if 2 * len(errors) > len(saved_round.exact_values):
         cause = str(errors[0]) if isinstance(errors[0], PadsumError) else repr(errors[0])
         raise TrainerError(

@@ -65,6 +65,10 @@ class NonFiniteUpdateError(PadsumError):
     """The local result has a NaN or an infinite value."""
 
 
+class UnchangedParametersError(TrainerError):
+    """A private job would spend its budget on noise alone."""
+
+
 @dataclass(frozen=True)
 class LocalResult:
     """`error` may depend on one patient, so it stays at this hospital. `failure_signal` is sent under the noise."""
@@ -322,6 +326,6 @@ def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Tra
     # A warm-up may start at a rate of 0, and a site without rows has nothing to learn from.
     expects_change = model.progress.training_count and (len(examples) or not model.job.has_data)
     if not norm and expects_change and model.job.privacy.enabled and model.progress.format_version >= 7:
-        raise TrainerError("the trainer returned its input parameters unchanged")
+        raise UnchangedParametersError("the trainer returned its input parameters unchanged")
     update *= np.float32(1 / max(norm, model.job.get_clip_norm()))
     return update
