@@ -69,7 +69,7 @@ It was at most 0.003 worse than the latest, and each group's mean was at most 0.
 
 All rows but the last compare the sums directly, also where an AUC is undefined, and treat the first version as the best. So they gain more than the new rule does.
 
-### What remains is a limit
+### What remains (open)
 
 The most powerful test for the last evaluation knows the exact sums of both the good and the degraded version, and weighs the weight, the AUC and the vote by them (Neyman-Pearson). On the X-rays the two are 1.3 deviations of the noise apart with 12 hospitals, and 1.5 with 40.
 If it may reject 16% of good versions, it rejects 61% and 69% of the degraded ones; at 2.3%, it rejects 25% and 33%. So no rule can be reliable there. The new rule has 39% and 46%.
@@ -81,3 +81,4 @@ the shares of rejected good versions and of accepted degraded ones add up to at 
 So `padsum history` and the report now say that another version may be better than the best one, and by about how much.
 
 Tests: `test_version_is_rejected_if_its_auc_and_vote_lose_by_one_standard_error`. `test_no_rule_can_tell_a_loss_of_0_07_on_small_validation_splits` computes the bound, and the test after it checks the text.
+The bound [leaves room for a better rule](../decisions/check-of-schedules-and-squashed-scores.md), so `test_worse_version_is_rejected_on_small_validation_splits` is still an expected failure.

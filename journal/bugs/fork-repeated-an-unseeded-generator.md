@@ -13,6 +13,6 @@ That took a copy of a seeded one for unseeded, which an independent test of the 
 
 A `torch.Generator` is reseeded if it has the default seed, or one of 48 bits or more, as from its `seed()`. The garbage collector does not track it, so the search follows the references of tracked objects.
 
-**What remains.** A fixed NumPy seed of 96 bits or more counts as none, and so does a fixed PyTorch seed of 48 bits or more. Where the import is repeated for each call, a `torch.Generator` with the default seed repeats, as it does under Flower then.
+**What remains.** Large fixed seeds counted as none, [until a later fix](large-seed-counted-as-none.md). Where the import is repeated for each call, a `torch.Generator` with the default seed repeats, as it does under Flower then.
 
 **Tests.** `test_only_seeded_generators_of_the_import_repeat_their_numbers` and `test_only_seeded_python_generators_of_the_import_repeat_their_numbers`, and the two after them.

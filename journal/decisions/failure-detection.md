@@ -44,4 +44,4 @@ The evidence is part of the model, so every replica and hospital computes the sa
 
 ## Limits
 
-An opaque plug-in's `predict` has [its own signal](../bugs/failing-predict-spent-the-budget.md). A `fit` that returns its input has not failed, and a module's evaluation has no signal. Both show only as a low or missing test AUC, of which `job wait` and the report warn.
+An opaque plug-in's `predict` has [its own signal](../bugs/failing-predict-spent-the-budget.md). A `fit` that returns its input [has failed too](../bugs/unchanged-parameters-spent-the-budget.md). A module's evaluation has no signal, and its failure shows only as a low or missing test AUC, of which `job wait` and the report warn.

@@ -20,7 +20,8 @@ At the first train message, the process forks three times. In two forks all metr
 depends on the replies, which no server gets under secure aggregation. That job is refused. The values are the option `padsum-server-schedule`, so no format changes.
 
 The forks compute on synthetic values, and would overwrite a real run's checkpoints. So `open` for writing, `torch.save` and changes of directories succeed without effect there.
-An audit hook denies connections and subprocesses, and Landlock, where the kernel has it, the writes of native code.
+An audit hook denied connections and subprocesses, and Landlock, where the kernel had it, the writes of native code. [A seccomp filter has replaced both](../bugs/synthetic-replies-reached-files.md),
+and [a fourth fork](../bugs/early-stopping-cut-a-schedule.md) outlasts early stopping.
 
 ## What failed
 
