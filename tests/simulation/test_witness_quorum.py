@@ -1,14 +1,19 @@
 """In a federation with over twice the hospitals of a round, those that missed the last rounds verify no log."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.maintenance_requests import AcceptLog, PruneAggregates
 from padsum.coordinator.requests import ChangeRoster, SetJobStatus
+from padsum.hospital import disk_writer
 from padsum.hospital.state import read_state
 from padsum.masking.policy import Policy
 from padsum.protocol.roster import Member, sign_roster
 from padsum.protocol.signing import Signer
+from padsum.scheduling.settings import RoundSettings
 from tests.simulation.disk import DiskPath
 from tests.simulation.federation import Simulation
 from tests.simulation.learning import TinyModel
@@ -299,3 +304,34 @@ def test_holder_stores_the_closed_round_before_it_responds(disk_latency_s, monke
 
     assert index_pairs
     assert all(stored_index >= close_index for stored_index, close_index in index_pairs)
+
+
+@pytest.mark.parametrize(("write_s", "is_awaited"), [(3.8, True), (1000.0, False)])
+def test_closed_round_awaits_holders_that_store_its_entry_unless_they_hang(write_s, is_awaited, monkeypatch):
+    """An earlier write and the entry's own have two fsyncs each, which together outlast the leader's idle timeout."""
+    settings = RoundSettings(interval_s=10.0, timeout_s=30.0)
+    monkeypatch.setattr("tests.simulation.federation.RoundSettings", lambda **_: settings)
+    simulation = Simulation(0, hospital_count=12, aggregator_node_count=0)
+    observe_message, close_times = simulation.checker.observe_message, {}
+
+    def record_close(sender, recipient, message):
+        observe_message(sender, recipient, message)
+        if message["type"] == "Close":
+            close_times.setdefault(message["round_id"], simulation.timeline.now)
+
+    async def write_slowly(function, *arguments):
+        await asyncio.sleep(write_s)
+        return await asyncio.to_thread(function, *arguments)
+
+    def run_faults(simulation):
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= 3, 120)
+        monkeypatch.setattr(disk_writer, "asyncio", SimpleNamespace(Event=asyncio.Event, to_thread=write_slowly))
+        monkeypatch.setattr(simulation.checker, "observe_message", record_close)
+        run_until(simulation, lambda: len(close_times) >= 2, 300)
+        (round_id, first_time), (_, second_time) = list(close_times.items())[:2]
+        assert (round_id in simulation.checker.saved_rounds) == is_awaited
+        assert second_time - first_time < settings.timeout_s / 2
+        raise ScenarioEndedError
+
+    with pytest.raises(ScenarioEndedError):
+        simulation.run(run_faults)

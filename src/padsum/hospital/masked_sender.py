@@ -6,13 +6,17 @@ from typing import cast
 
 from padsum.clock import get_monotonic_time
 from padsum.hospital.disk_writer import DiskWriter
+from padsum.hospital.sent_recorder import SLOW_SYNC_S
 from padsum.hospital.site import Item, Site
 from padsum.hospital.uplink import Uplink
 from padsum.learning.model import GlobalModel
 from padsum.protocol.hospital.effects import Send
+from padsum.protocol.messages import MIN_HEARTBEAT_INTERVAL_S
 from padsum.protocol.round_messages import Decline, Response, Upload, truncate_text
 
 UNRECORDED_REASON = "cannot write the record of sent data"
+# An entry's write can follow an earlier one, and each has two fsyncs. A slower disk is not awaited.
+ENTRY_WRITE_TIMEOUT_S = 5 * SLOW_SYNC_S
 
 
 def _record_frame(site: Site, send: Send, frame: bytes) -> bool:
@@ -39,6 +43,14 @@ class MaskedSender:
         self._uplink = uplink
         self._send_decline = send_decline
         self._tasks = tasks
+        # For each response that awaits only its entry's write, when it was ready.
+        self._pending_times: list[float] = []
+
+    @property
+    def is_storing_entry(self) -> bool:
+        """Whether a response awaits a write that is slow, but may still end before ENTRY_WRITE_TIMEOUT_S."""
+        now = get_monotonic_time()
+        return any(MIN_HEARTBEAT_INTERVAL_S < now - item < ENTRY_WRITE_TIMEOUT_S for item in self._pending_times)
 
     def send_message(self, send: Send) -> None:
         """`send` holds an Upload or a Response, and has its `coordinator_id`."""
@@ -56,9 +68,12 @@ class MaskedSender:
             self._decline_round(send, UNRECORDED_REASON)
 
     async def _send_after_sync(self, send: Send, frame: bytes, write_ended: asyncio.Event | None) -> None:
+        started_at = get_monotonic_time()
         if self._site is None or await self._site.sent.sync_record():
             if write_ended is not None:
+                self._pending_times.append(started_at)
                 await write_ended.wait()
+                self._pending_times.remove(started_at)
             self._send_frame(send, frame)
         else:
             self._decline_round(send, UNRECORDED_REASON)

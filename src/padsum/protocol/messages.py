@@ -119,7 +119,10 @@ class Witness(BaseMessage, frozen=True):
 
 
 class Heartbeat(BaseMessage, frozen=True):
-    """A hospital sends it to the leader when it has nothing else to send, or while a large message is arriving."""
+    """A hospital sends it to the leader when it has nothing else to send, and always with `is_receiving`.
+
+    That is set while a large message is arriving, or a response awaits a slow write of its round's entry.
+    """
 
     is_receiving: bool = False
 
