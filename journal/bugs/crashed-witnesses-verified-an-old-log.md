@@ -19,4 +19,6 @@
 **Cost,** not measured: one more write of `version.msgpack` per round at each holder and at up to `min_participants` others, and as many small messages.
 
 **Tests.** `test_holder_stores_the_closed_round_before_it_responds` in `tests/simulation/test_witness_quorum.py`, and
-`test_enough_participants_without_pads_witness_a_round_before_it_is_saved` in `tests/protocol/test_large_rosters.py`. With the fix, both cases on real processes wait for the lost entry.
+`test_all_participants_without_pads_witness_a_round_before_it_is_saved` in `tests/protocol/test_large_rosters.py`. With the fix, both cases on real processes wait for the lost entry.
+
+Later, [all listed hospitals](one-cut-off-witness-let-others-verify-an-old-log.md) got the entry, and the leader [learned of a slow write](slow-hubs-lost-rounds-while-storing-the-entry.md).
