@@ -336,6 +336,7 @@ def test_label_map_confirms_a_class_index(parse_labels, tmp_path):
     ("negative_name", "positive_name", "label"),
     [
         ("pneumonia", "normal", "healthy"),
+        ("covid", "normal", "non_covid_19"),
         ("abnormal", "healthy", "normal"),
         ("pneumonia absent", "infiltrate", "pneumonia"),
         ("without_pneumonia", "sick", "pneumonia"),
@@ -350,7 +351,12 @@ def test_class_name_that_negates_the_label_agrees_with_0(parse_labels, negative_
 
 
 @pytest.mark.parametrize(
-    ("names", "label"), [(("covid_positive", "covid_negative"), "covid"), (("fractured", "not fractured"), "fracture")]
+    ("names", "label"),
+    [
+        (("covid_positive", "covid_negative"), "covid"),
+        (("fractured", "not fractured"), "fracture"),
+        (("bacterial", "normal"), "non_covid_pneumonia"),
+    ],
 )
 def test_class_name_that_negates_the_label_contradicts_1(parse_labels, names, label):
     with pytest.raises(DataError, match="may number the classes"):
@@ -380,6 +386,10 @@ def test_short_row_whose_last_value_fits_a_later_column_is_refused(parse_labels,
         ("file,mass,notes\na.png,0,blurred\nb.png,1\nc.png\n", [0, 1, -1]),
         ("file,mass,age,,\na.png,0,70,,\nb.png,1\n", [0, 1]),
         ("file,findings,notes\na.png,normal,blurred\nb.png,mass\n", [0, 1]),
+        ("file,mass,notes\na.png,0,n/a\nb.png,1\n", [0, 1]),
+        ("file,mass,notes\na.png,0,uncertain\nb.png,1\nc.png,0,blurred\nd.png,0,rotated\n", [0, 1, 0, 0]),
+        ("file,mass,sex\na.png,0,unknown\nb.png,1\nc.png,0,F\n", [0, 1, 0]),
+        ("file,mass,age\na.png,0,1\nb.png,1\nc.png,0,3\nd.png,0,5\n", [0, 1, 0, 0]),
         ("file,effusion,mass\na.png,,0\nb.png,1\nc.png,0\nd.png,0,1\n", [0, -1, -1, 1]),
     ],
 )

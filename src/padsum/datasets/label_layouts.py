@@ -36,7 +36,8 @@ NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "
 _NEGATING_PREFIXES: Final = "no|non|not|without|ohne|keine?"
 _NEGATING_SUFFIXES: Final = "neg|negative|absent|free"
 _NORMAL_CLASS_PATTERN: Final = re.compile(
-    rf"(.+_)?({_NEGATING_SUFFIXES}|normal|healthy|controls?|0)|({_NEGATING_PREFIXES}|normal|healthy)_.+"
+    r"(?!non_[^_]+_\D)"  # Unlike "non_covid_19", "non_covid_pneumonia" is a finding.
+    rf"((.+_)?({_NEGATING_SUFFIXES}|normal|healthy|controls?|0)|({_NEGATING_PREFIXES}|normal|healthy)_.+)"
 )
 OTHER_FINDINGS_ADVICE: Final = "To decide all at once, pass --other-findings negative or --other-findings missing"
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")

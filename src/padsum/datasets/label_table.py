@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Final
 
 from padsum.datasets.dataset import DataError
-from padsum.datasets.label_cells import parse_code
+from padsum.datasets.label_cells import BLANK, UNKNOWN, parse_code
 from padsum.datasets.names import get_name_key, normalize_name
 
 # In order of preference, without underscores.
@@ -36,6 +36,7 @@ STUDY_COLUMNS: Final = ("studyid", "study", "studyinstanceuid", *ACCESSION_COLUM
 SEPARATORS: Final = ",;\t|"
 _MAX_TITLE_ROWS: Final = 50
 _MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
+_CODE_KIND: Final = ""
 
 
 @dataclass(frozen=True)
@@ -147,21 +148,28 @@ def _check_short_rows(table: LabelTable) -> None:
             for index in range(last_index + 1, last_index + 1 + missing_count) if last_index > table.key_index else ():
                 rows_by_value.setdefault((index, kind), (line_number, cells))
     omits_trailing_cells = short_count > 1 and has_empty_cell and not has_empty_last_cell
-    for _, other_cells in iterate_rows() if rows_by_value and not omits_trailing_cells else ():
-        for index, cell in enumerate(other_cells):
-            if cell and (row := rows_by_value.get((index, _classify_cell(cell)))):
-                line_number, cells = row
-                raise table.create_error(
-                    line_number,
-                    f"has {len(cells)} cells, but the header has {width}, so {next(filter(None, reversed(cells)))!r} "
-                    f"may belong in column {table.columns[index]!r}; write {table.separator!r} for each empty cell",
-                )
+    matches: set[tuple[int, str]] = set()
+    code_margins = Counter[int]()  # By column, the number of labels' codes minus that of other values.
+    for _, cells in iterate_rows() if rows_by_value and not omits_trailing_cells else ():
+        for index, cell in enumerate(cells):
+            if parse_code(cell) not in (BLANK, UNKNOWN):
+                code_margins[index] += 1 if (kind := _classify_cell(cell)) == _CODE_KIND else -1
+                if (index, kind) in rows_by_value:
+                    matches.add((index, kind))
+    for (index, kind), (line_number, cells) in rows_by_value.items():
+        # An age of 1, or a note "uncertain", does not make its column one of labels.
+        if (index, kind) in matches and (kind != _CODE_KIND or code_margins[index] >= 0):
+            raise table.create_error(
+                line_number,
+                f"has {len(cells)} cells, but the header has {width}, so {next(filter(None, reversed(cells)))!r} "
+                f"may belong in column {table.columns[index]!r}; write {table.separator!r} for each empty cell",
+            )
 
 
 @lru_cache(maxsize=4096)
 def _classify_cell(cell: str) -> str:
     """Return a key that is equal for values such as 1 and "no", or "P7" and "P12"."""
-    return "" if parse_code(cell) is not None else re.sub(r"\d+(\.\d+)?", "0", cell.casefold())
+    return _CODE_KIND if parse_code(cell) is not None else re.sub(r"\d+(\.\d+)?", "0", cell.casefold())
 
 
 def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
