@@ -9,13 +9,18 @@ from padsum.errors import PadsumError
 from padsum.protocol.costs import JobCosts, PrivacyCosts
 from padsum.protocol.log import CostsArchived, LogState
 from padsum.protocol.log_transitions import list_archivable_ids
-from padsum.replication.errors import ReplicationError
+from padsum.replication.errors import DamagedLogError, ReplicationError
+from padsum.replication.records import get_segment_name
 
 # Each new leader reads one entry per this many jobs.
 BATCH_JOB_COUNT = 32
 INTERVAL_S = 0.5
 
 logger = logging.getLogger(__name__)
+
+
+class CostsUnavailableError(ReplicationError):
+    """No reachable replica can supply a CostsArchived entry."""
 
 
 def build_archive_entry(state: LogState) -> CostsArchived | None:
@@ -38,7 +43,7 @@ async def archive_costs(term: LeaderTerm, is_log_verified: Callable[[], bool]) -
 
 
 async def read_archived_costs(log: LogReader, state: LogState) -> dict[str, JobCosts]:
-    """Return all costs that have left `state`, by job ID. Raise ReplicationError if no replica can supply one.
+    """Return all costs that have left `state`, by job ID. Raise CostsUnavailableError if one is missing.
 
     A site that has lost its ledger would take a missing job for one that has cost it nothing.
     """
@@ -47,10 +52,17 @@ async def read_archived_costs(log: LogReader, state: LogState) -> dict[str, JobC
         subject = f"entry index={index}, with the privacy costs of ended jobs,"
         try:
             entries = await log.read_entries(index, 1)
+        except DamagedLogError as error:
+            raise CostsUnavailableError(
+                f"{subject} is damaged at every reachable coordinator; start one that has "
+                f"replica/log/{get_segment_name(error.first_index)}, or copy that file from a backup; to give up the "
+                "rounds from there on, restart all with that file and all later ones moved away, and run "
+                "`padsum recover`"
+            ) from error
         except PadsumError as error:
-            raise ReplicationError(f"{subject} is unreadable at every reachable coordinator: {error}") from error
+            raise CostsUnavailableError(f"{subject} is unreadable at every reachable coordinator: {error}") from error
         if not (entries and isinstance(body := entries[0].body, CostsArchived)):
-            raise ReplicationError(f"{subject} is not in the log")
+            raise CostsUnavailableError(f"{subject} is not in the log")
         batches.append(body.privacy_costs.jobs)
         index = body.previous_index
     return {job_id: costs for batch in reversed(batches) for job_id, costs in batch.items()}

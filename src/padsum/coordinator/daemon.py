@@ -12,7 +12,7 @@ from typing import Any
 from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.cost_archive import read_archived_costs
+from padsum.coordinator.cost_archive import CostsUnavailableError, read_archived_costs
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.job_changes import end_interrupted_jobs
 from padsum.coordinator.job_index_copies import FetchJobIndex, serve_job_index
@@ -141,7 +141,7 @@ class Coordinator:
 
     async def _lead_term(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
-        self.replica.model_problem = None
+        self.replica.model_problem = self.replica.costs_problem = None
         while not leadership.is_lost:
             try:
                 leader = await leadership.run_in_term(self._create_leader(leadership))
@@ -151,8 +151,10 @@ class Coordinator:
                 logger.warning("cannot start to lead yet: %s", error)
                 if isinstance(error, BlobUnavailableError):
                     self.replica.model_problem = describe_missing_model(error)
+                self.replica.costs_problem = str(error) if isinstance(error, CostsUnavailableError) else None
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
+            self.replica.costs_problem = None
             term = LeaderTerm(
                 leader,
                 leadership,

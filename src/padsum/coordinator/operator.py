@@ -55,6 +55,8 @@ ROSTER_INTERVAL_S = 1.0
 ROSTER_OFFER_TIMEOUT_S = 8.0
 ROSTER_OFFER_DELAY_S = 0.5
 JOB_INDEX_INTERVAL_S = 30.0
+# A read of a damaged segment waits for its repair for longer than a client waits for the status.
+STATUS_READ_TIMEOUT_S = 1.5
 
 logger = logging.getLogger(__name__)
 
@@ -216,8 +218,9 @@ class OperatorService:
         await serve_requests(connection, OperatorRequest, lambda request: report_defects(handle_authorized(request)))
 
     async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
-        with contextlib.suppress(ReplicationError):
-            await self.status_builder.recent_rounds.read_new_entries()
+        with contextlib.suppress(ReplicationError, TimeoutError):
+            async with asyncio.timeout(STATUS_READ_TIMEOUT_S):
+                await self.status_builder.recent_rounds.read_new_entries()
         if (term := await self._find_confirmed_term()) and await replay_earlier_rounds(term.leader, self.archive):
             term = await self._find_confirmed_term()
         return self.status_builder.build_status(term, include_links, job_id)

@@ -153,6 +153,8 @@ class RoundReplica(Replica[Entry, LogState]):
         self.memory = SchedulerStateReplicator(self._peers)
         # Why this coordinator cannot rebuild the current model.
         self.model_problem: str | None = None
+        # Why it cannot read the archived costs as the leader. A forced recovery would not change that.
+        self.costs_problem: str | None = None
         self._term: RoundLeadership | None = None
         # The result of `build_lineage`, after what identifies its arguments.
         self._lineage: tuple[object, Lineage] = None, Lineage()
@@ -386,7 +388,7 @@ class RoundReplica(Replica[Entry, LogState]):
         return replace(evidence, max_roster_count=max(later_counts, default=0), random_number=random_number)
 
     def _get_conflict(self) -> str | None:
-        return self._get_veto() or self.model_problem
+        return self._get_veto() or self.costs_problem or self.model_problem
 
     def _get_veto(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
