@@ -21,3 +21,13 @@ async def test_list_compares_unfinished_and_recent_jobs_whose_models_remain():
     assert [job["best_auc"] for job in jobs] == [None, 0.8126, None, None]
     lines = format_jobs(jobs).splitlines()
     assert "0.813 +- 0.020" in lines[2] and lines[4].endswith("privacy.epsilon=2") and "\x1b" not in lines[1]
+
+
+async def test_columns_stay_aligned_with_the_round_ids_after_a_recovery():
+    source = mock.AsyncMock(**{"get_progress.side_effect": PrunedError()})
+    source.list_jobs.return_value = [
+        JobInfo(number, 0.0, "a", "ID", "stopped", round_count=2, first_round_id=round_id, last_round_id=round_id + 1)
+        for number, round_id in enumerate((1, 2**52), 1)
+    ]
+    lines = format_jobs(await compare_jobs(source)).splitlines()
+    assert len({line.rindex("ID") for line in lines}) == 1

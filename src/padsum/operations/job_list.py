@@ -58,7 +58,11 @@ def describe_job(job: JobInfo) -> dict[str, Any]:
 
 def format_jobs(jobs: Sequence[dict[str, Any]]) -> str:
     """Return the table for the result of `compare_jobs`."""
-    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {:<16}  {:>14}  {}"
+    id_ranges = [
+        f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none" for job in jobs
+    ]
+    range_width = max([15, *map(len, id_ranges)])
+    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>" + str(range_width) + "}  {:<16}  {:>14}  {}"
     names = ["(pruned)" if job["name"] is None else repr(job["name"]) for job in jobs]
     width = max(map(len, ["Name", *names]))
     title = "Name".ljust(width) + "  Differing settings" * any(job["differing_settings"] for job in jobs)
@@ -69,12 +73,12 @@ def format_jobs(jobs: Sequence[dict[str, Any]]) -> str:
             time.strftime("%Y-%m-%d %H:%M", time.gmtime(job["start_wall_time"])),
             job["status"],
             f"{job['round_count']}/{job['planned_round_count'] or '?'}",
-            f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none",
+            id_range,
             job["job_id"] or "?",
             "-" if job["best_auc"] is None else format_auc(job["best_auc"], job["best_auc_error"]),
             " ".join([name.ljust(width + 1), *starmap(_format_setting, (job["differing_settings"] or {}).items())]),
         )
-        for job, name in zip(jobs, names, strict=True)
+        for job, name, id_range in zip(jobs, names, id_ranges, strict=True)
     ]
     return "\n".join(replace_control_characters(line).rstrip() for line in lines)
 
