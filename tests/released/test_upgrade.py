@@ -62,7 +62,8 @@ def read_ledger_costs(federation_directory):
 
 
 def measure_auc(model_path, image_directory):
-    run_padsum("data", "synthesize", image_directory, "--images", 200, "--seed", 1)
+    # The privacy noise has no seed. Fewer images would add an error of their own to each noisy model's AUC.
+    run_padsum("data", "synthesize", image_directory, "--images", 1000, "--seed", 1)
     predictions = run_padsum("predict", model_path, image_directory, "--workers", 1).stdout
     scores, labels = (
         np.array([float(row["pneumonia"]) for row in csv.DictReader(text.splitlines())])
