@@ -74,3 +74,10 @@ async def test_continuation_keeps_a_budget_that_another_operator_has_lowered(tmp
 async def test_continuation_counts_the_hospitals_without_a_report(tmp_path, monkeypatch, reply):
     monkeypatch.setattr("padsum.operations.continuation.REPORT_TIMEOUT_S", 0.0)
     assert "12 of its hospitals have not reported" in await describe_continuation(tmp_path, MODEL, [reply])
+
+
+async def test_unconfirmed_update_is_named_but_does_not_change_the_command(tmp_path):
+    reply = ReportedUpdates({UpdatedBudget(1, 4.0, 1e-5)}, unconfirmed_budgets={UpdatedBudget(7, 0.1, 1e-5)})
+    *_, note, command = (await describe_continuation(tmp_path, MODEL, [reply])).splitlines()
+    assert "revision 7" not in note and "add `--set=privacy.epsilon=0.1`" in note
+    assert command.endswith("--set=privacy.epsilon=4.0")

@@ -336,7 +336,7 @@ class OperatorService:
                     raise NotLeaderError(str(error)) from None
                 await self._replica.wait_for_exclusions({item.member_id for item in signed_roster.roster.coordinators})
             case requests.GetReportedUpdates(job_id):
-                return collect_reported_updates(term.leader, job_id)
+                return collect_reported_updates(term.leader, self._config.policy, job_id)
             case requests.ReserveJobNumber():
                 return await self.get_job_control(term).reserve_number()
             case requests.StartJob():

@@ -87,9 +87,11 @@ class GetReportedUpdates(BaseRequest, frozen=True):
 class ReportedUpdates(msgspec.Struct, frozen=True):
     """The latest updates that hospitals have seen of a job which a recovery has ended. No signature covers them."""
 
+    # Those that more than `collusion_threshold` hospitals report, and so at least one honest one.
     budgets: set[UpdatedBudget] = set()
     # The members of the job's cohort that have sent no report.
     silent_count: int = 0
+    unconfirmed_budgets: set[UpdatedBudget] = set()
 
 
 class GetRoster(BaseRequest, frozen=True):

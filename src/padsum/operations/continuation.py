@@ -3,7 +3,7 @@
 import json
 import math
 import shlex
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -21,6 +21,7 @@ from padsum.operations.client import OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
 from padsum.operations.results import find_job
 from padsum.operations.update_records import collect_lost_updates
+from padsum.protocol.costs import UpdatedBudget
 
 Result = TypeVar("Result")
 
@@ -81,29 +82,42 @@ async def _describe_new_job(
 ) -> tuple[str, list[str]]:
     """Return its description, and the options that keep a budget which a lost update has lowered.
 
-    The lowest reported value counts, so that no hospital can hide another one's report.
+    The lowest confirmed value counts. One that lying hospitals could have made up is only named.
     """
     text = "as a new job with a new privacy budget"
     if progress is None:
         return text, []
     privacy = progress.job.privacy
     lost = await collect_lost_updates(client, progress, deadline if privacy.enabled else 0.0)
-    lowered = {
-        name: value
-        for name in ("epsilon", "delta")
-        if (value := min((getattr(item, name) for item in lost.budgets), default=math.inf)) < getattr(privacy, name)
-    }
+    lowered = _find_lowered_values(privacy, lost.budgets)
     text += f" of epsilon {lowered.get('epsilon', privacy.epsilon):g}" * privacy.enabled
     text += f" and the settings of revision {progress.revision}"
     if (latest := max(lost.budgets, default=None)) is not None:
         text += f"; the recovery has lost revision {latest.revision}"
         text += f", whose epsilon was {latest.epsilon:g}" * privacy.enabled
+    if (claimed := _find_lowered_values(replace(privacy, **lowered), lost.unconfirmed_budgets)) and privacy.enabled:
+        text += (
+            "; too few hospitals to rule out a false report claim a lost update with a lower budget: if an operator "
+            f"has made it, add `{' '.join(_format_privacy_options(claimed))}`"
+        )
     if lost.silent_count and privacy.enabled:
         text += (
             f"; {lost.silent_count} of its hospitals have not reported whether they know of a lower budget, and "
             f"`padsum job resume --job {job.number}` prints these commands again"
         )
-    return text, [f"--set=privacy.{name}={value!r}" for name, value in lowered.items()]
+    return text, _format_privacy_options(lowered)
+
+
+def _find_lowered_values(privacy: PrivacySettings, budgets: Collection[UpdatedBudget]) -> dict[str, float]:
+    return {
+        name: value
+        for name in ("epsilon", "delta")
+        if (value := min((getattr(item, name) for item in budgets), default=math.inf)) < getattr(privacy, name)
+    }
+
+
+def _format_privacy_options(values: Mapping[str, float]) -> list[str]:
+    return [f"--set=privacy.{name}={value!r}" for name, value in values.items()]
 
 
 def _format_assignments(job: JobSpec) -> list[str]:

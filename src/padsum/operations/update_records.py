@@ -43,7 +43,11 @@ async def collect_lost_updates(client: OperatorClient, progress: JobProgress, de
     """Return the updates after `progress`, once all hospitals of the job have reported or at `deadline`."""
     reported = await _fetch_reports(client, progress.job_id, deadline)
     budgets = filter(None, (*reported.budgets, _read_own_update(client.config, progress.job_id)))
-    return ReportedUpdates({item for item in budgets if item.revision > progress.revision}, reported.silent_count)
+    confirmed, unconfirmed = (
+        {item for item in items if item.revision > progress.revision}
+        for items in (budgets, reported.unconfirmed_budgets)
+    )
+    return ReportedUpdates(confirmed, reported.silent_count, unconfirmed)
 
 
 async def _fetch_reports(client: OperatorClient, job_id: str, deadline: float) -> ReportedUpdates:
