@@ -25,6 +25,7 @@ Not run: the dashboard in a browser, archives of logs before 0.5.0, a discarded 
 | The repeated resets in `test_staging.py` | Stricter: 12 resets instead of 4, and no refusal is permitted |
 | `test_old_ledger_counts_a_discarded_job_without_a_logged_round`, `test_untrained_model.py`, `tests/support/terms.py` | The same assertions |
 | `test_continuation_keeps_a_budget_that_another_operator_has_lowered` | The same assertion, with a mock leader. A cluster test covers the real one |
+| `test_only_a_signed_offer_gives_a_lost_job_its_budget` | It failed, since it expected 0 without a signature, which was the bug. The checker changed it: an unsigned offer of epsilon 1 must leave the site's own limit |
 | The next build in `test_rolling_upgrade.py` | As strict: it replaces only the intended line |
 | Refused messages in `test_rolling_upgrade.py` and `test_mixed_releases.py` | The old assertion was wrong, but the new one is **weaker than its name**: it does not check that the round had timed out, so it also passes if a hospital drops an accepted round early. The audit log has no event for a timeout. The rolling upgrade still permits no abandoned round |
 

@@ -11,6 +11,7 @@ from padsum.hospital.site import Site
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import create_model, sign_update
+from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.protocol.costs import SiteCosts
 from padsum.protocol.messages import JobOffer
 from tests.support.operators import AUTHORITY, create_operator_signer
@@ -44,10 +45,14 @@ async def test_job_without_a_further_offer_stops_with_its_costs(config, status, 
 @pytest.mark.parametrize("is_signed", [True, False])
 async def test_only_a_signed_offer_gives_a_lost_job_its_budget(config, is_signed):
     jobs, _ = create_jobs(config)
-    model = create_model(JobSpec(), signer=create_operator_signer() if is_signed else None)
+    model = create_model(
+        JobSpec(privacy=PrivacySettings(epsilon=1)), signer=create_operator_signer() if is_signed else None
+    )
     jobs.synchronize_costs({model.job_id: SiteCosts("lost", costs={"train": 0.0})})
     jobs.observe_offer(JobOffer(model.job_id, model.describe_job(), "stopped"))
-    assert jobs._learning.budget.ledger.get_lifetime_cost() == model.progress.budget * is_signed
+    site_limit = calibrate_budget(config.learning.privacy)
+    assert site_limit > model.progress.budget
+    assert jobs._learning.budget.ledger.get_lifetime_cost() == (model.progress.budget if is_signed else site_limit)
 
 
 @pytest.mark.parametrize("change", ["update", "stop", "unsigned update", "none"])

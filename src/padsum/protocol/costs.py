@@ -45,7 +45,7 @@ class RoundCost(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
         )
 
 
-class UpdatedBudget(msgspec.Struct, frozen=True, order=True, array_like=True):
+class UpdatedBudget(msgspec.Struct, frozen=True, order=True, array_like=True, forbid_unknown_fields=True):
     """The privacy budget that `padsum job update` has signed in `revision`."""
 
     revision: Annotated[int, msgspec.Meta(ge=0)]
