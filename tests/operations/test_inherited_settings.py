@@ -50,7 +50,7 @@ async def test_count_takes_the_labels_of_the_latest_other_job_after_many_counts(
 @pytest.mark.parametrize("options", [{}, {"data-directory": "other"}])
 async def test_job_from_a_model_takes_the_trainer_options_that_it_omits(client, options):
     pytest.importorskip("flwr")
-    trainer, model_options = "flower:tests.support.flower_client:scoring_client_fn", {"scale": 2, "data-directory": "."}
+    trainer, model_options = "flower:tests.support.flower_client:scoring_client_fn", {"scale": 2, "data-directory": "a"}
     job = JobSpec(feature_count=2, trainer=trainer, parameter_count=3, privacy=NO_PRIVACY)
     job = replace(job, tensor_roles=replace(job.tensor_roles, local=(1,)))
     model_options |= {"feature-count": 2, "num-partitions": 12}
@@ -58,3 +58,20 @@ async def test_job_from_a_model_takes_the_trainer_options_that_it_omits(client, 
     submission = await start_job(client, replace(job, trainer_options=options), weights, (messages := []).append)
     assert submission.model.job.trainer_options == model_options | options
     assert any("'scale': 2" in message for message in messages)
+
+
+@pytest.mark.parametrize("value", ["missing/initial.npz", "initial.npz", "initial", "package.module:create"])
+async def test_job_from_a_model_takes_no_path_from_it(client, tmp_path, monkeypatch, value):
+    def load_initial_parameters(job, weights, _):
+        plugin_options.append(job.trainer_options)
+        return job, weights.parameters
+
+    monkeypatch.setattr("padsum.operations.jobs._load_initial_parameters", load_initial_parameters)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "initial").touch()
+    plugin_options, job = [], JobSpec(feature_count=2, trainer="plugin:Trainer", parameter_count=3, privacy=NO_PRIVACY)
+    model_options = {"activation": "leaky_relu", "checkpoint": value}
+    weights = Weights(replace(job, trainer_options=model_options), np.ones(3, np.float32))
+    await start_job(client, job, weights, (messages := []).append)
+    assert plugin_options == [{"activation": "leaky_relu"}]
+    assert any("does not take" in message and value in message for message in messages)

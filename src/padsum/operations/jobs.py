@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+import re
 from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
@@ -173,11 +175,23 @@ def _inherit_trainer_options(
     """A plug-in's options can decide what its parameters mean, so those that `job` omits are the model's."""
     if weights is None or not job.has_plugin or job.trainer != weights.job.trainer:
         return job
-    omitted_keys = job.trainer_options.keys() | {SCHEDULE_OPTION}  # `prepare_job` records the schedule anew.
-    options = {key: value for key, value in weights.job.trainer_options.items() if key not in omitted_keys}
+    own_keys = job.trainer_options.keys() | {SCHEDULE_OPTION}  # `prepare_job` records the schedule anew.
+    omitted_options = {key: value for key, value in weights.job.trainer_options.items() if key not in own_keys}
+    paths = {key: value for key, value in omitted_options.items() if _may_be_path(value)}
+    options = {key: value for key, value in omitted_options.items() if key not in paths}
     if options:
         report_warning(f"The job takes trainer_options {options} from {source}.")
+    if paths:
+        report_warning(
+            f"The job does not take trainer_options {paths} from {source}, since they may name files or code; "
+            "set those that the plug-in needs."
+        )
     return replace(job, trainer_options=options | job.trainer_options)
+
+
+def _may_be_path(value: object) -> bool:
+    """The plug-in runs here with its options, and a model file must not choose a file or URL for it to load."""
+    return isinstance(value, str) and (not re.fullmatch(r"[\w-]*", value) or os.path.lexists(value))
 
 
 def _remove_outgrown_partition_count(job: JobSpec, weights: Weights | None, cohort_ids: Collection[int]) -> JobSpec:
