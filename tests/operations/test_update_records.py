@@ -81,3 +81,10 @@ async def test_unconfirmed_update_is_named_but_does_not_change_the_command(tmp_p
     *_, note, command = (await describe_continuation(tmp_path, MODEL, [reply])).splitlines()
     assert "revision 7" not in note and "add `--set=privacy.epsilon=0.1`" in note
     assert command.endswith("--set=privacy.epsilon=4.0")
+
+
+def test_hospital_reports_the_update_of_a_job_that_has_ended_in_the_queue(tmp_path):
+    hospital = start_hospital(tmp_path, log := CostLog())
+    hospital.record_update(MODEL.job_id, 1, PrivacySettings(epsilon=3.0))
+    log.costs = log.costs.add_job(MODEL.job_id).end_jobs([MODEL.job_id], "closed")
+    assert log.start_session(hospital).build_report().updated_budgets[MODEL.job_id].epsilon == 3.0

@@ -108,6 +108,7 @@ class HospitalBudget:
         self._first_logged_ids: frozenset[str] | None = None  # The log's jobs in this process's first session.
         self._lost_job_ids: list[str] = []
         self._unlogged_job_ids: list[str] = []  # Those with an account, which the log has as queued or not at all.
+        self._unrun_job_ids: list[str] = []  # Those that are closed without a private round, as in the queue.
         self._started_job_ids: set[str] = set()  # Those that have closed a round, or have ended.
         # Two admissions at once could give the same budget of a patient to both jobs.
         self._admission_lock = threading.Lock()
@@ -140,6 +141,7 @@ class HospitalBudget:
         self._started_job_ids.update(key for key, item in logged_jobs.items() if item.budget or item.state != "open")
         self._lost_job_ids = [job_id for job_id, logged in logged_jobs.items() if logged.state == "lost"]
         self._unlogged_job_ids = [job_id for job_id in old_accounts if job_id not in logged_jobs]
+        self._unrun_job_ids = [key for key, item in logged_jobs.items() if item.state == "closed" and not item.budget]
         for job_id, old in old_accounts.items():
             if old.state != "closed" and (account := self.ledger.get_account(job_id)).state == "closed":
                 self.record_event(AccountClosed(job_id, account.committed_cost))
@@ -331,7 +333,7 @@ class HospitalBudget:
         remaining_cost, delta = max(self.get_remaining_cost(), 0.0), self._settings.privacy.delta
         updates = {
             job_id: update
-            for job_id in (*self._lost_job_ids, *self._unlogged_job_ids)
+            for job_id in (*self._lost_job_ids, *self._unlogged_job_ids, *self._unrun_job_ids)
             if (update := self.ledger.get_account(job_id).updated_budget)
         }
         return BudgetReport(remaining_cost, delta, job_number, dataset_costs, lost_budgets, offered_revisions, updates)
