@@ -97,8 +97,8 @@ async def _describe_new_job(
         text += f", whose epsilon was {latest.epsilon:g}" * privacy.enabled
     if (claimed := _find_lowered_values(replace(privacy, **lowered), lost.unconfirmed_budgets)) and privacy.enabled:
         text += (
-            "; too few hospitals to rule out a false report claim a lost update with a lower budget: if an operator "
-            f"has made it, add `{' '.join(_format_privacy_options(claimed))}`"
+            "; a report of a lost update with a lower budget comes from too few hospitals to be trusted: if an "
+            f"operator has made that update, add `{' '.join(_format_privacy_options(claimed))}`"
         )
     if lost.silent_count and privacy.enabled:
         text += (
