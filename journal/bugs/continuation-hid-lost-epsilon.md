@@ -12,7 +12,7 @@ That still started the job at 8. So `job update` now records the revision and it
 
 **Another bundle.** That record is missing in another operator's bundle, and in one from before the update. A hospital reported only its highest budget.
 Its ledger now also keeps the revision, epsilon and delta of the latest signed update, and it reports them for the jobs that a recovery has ended. `recover` waits up to 10 s for all of the job's hospitals,
-and takes the lowest values of any later revision. The reports are unsigned, but a false one can only lower the printed budget. The highest revision does not decide, since one hospital could then hide the others' reports.
+and takes the lowest values of any later revision. The reports are unsigned, so [one needs confirmation](one-hospital-set-the-continuations-budget.md). The highest revision does not decide, since one hospital could then hide the others' reports.
 The field is not in a data set's copy of the ledger, which 0.5.0 must read.
 
 If no hospital that knows the update is connected, no reachable node has it. The text then counts the silent hospitals, and `job resume` prints the commands again. Hospitals of 0.5.0 report nothing.
