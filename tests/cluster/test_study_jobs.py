@@ -1,6 +1,8 @@
 """Jobs that measure and do not train, against a running cluster."""
 
 import json
+from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -10,7 +12,8 @@ from padsum.errors import ConfigError
 from padsum.learning.calibration import LabelCalibration
 from padsum.learning.head import BuiltinHead
 from padsum.learning.weights import Weights
-from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster
+from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 COHORT = f"hospital_ids={list(range(11))}"
 
@@ -85,3 +88,19 @@ def test_plugin_is_evaluated_only_if_the_caller_names_it(federation, tmp_path):
     job = api.build_job(federation.parent / "dataset", trainer="absent_module:Trainer", parameter_count=3)
     api.save_model(Weights(job, np.zeros(3, np.float32)), path := tmp_path / "model.safetensors")
     assert "--trainer" in run_padsum("job", "evaluate", federation, path, expected_exit_code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="sites do not report when they have imported anew")
+def test_count_after_a_new_import_gets_no_result_of_an_interrupted_one(tmp_path):
+    with start_cluster(tmp_path, {"job": None, "rounds": {"interval_s": 0}}) as cluster:
+        data_directory = cluster.directory.parent / "dataset"
+        count_cases = partial(api.count_cases, cluster.directory, data_directory, report_warning=print)
+        with mock.patch("padsum.api.study.wait_for_report", side_effect=TimeoutError), pytest.raises(TimeoutError):
+            count_cases()
+        api.wait_for_job(cluster.directory)
+        write_dataset(data_directory, 20)
+        count_cases(min_cases=31)  # All sites have answered from the new import.
+        count_cases()
+        job_count = len(api.list_jobs(cluster.directory))
+    with mark_known_issue():
+        assert job_count == 3

@@ -142,9 +142,9 @@ def test_uncertain_negation_rules_out_no_finding(tmp_path, other_cell):
     assert align_cells(tmp_path, ["no mass?", "no mass", other_cell], ("mass",))[:2] == [[-1], [0]]
 
 
-@pytest.mark.parametrize("labels", [("mass",), JOB_LABELS])
-def test_exported_model_is_measured_on_the_rows_that_a_job_reads(tmp_path, labels):
-    cells = ["mass", "normal", "pneumothorax"] * 4
+@pytest.mark.parametrize(("labels", "cell"), [(("mass",), "mass|pneumothorax"), (JOB_LABELS, "hernia")])
+def test_exported_model_is_measured_on_the_rows_that_a_job_reads(tmp_path, labels, cell):
+    cells = ["mass", "normal", cell] * 4
     dataset, _ = import_cells(tmp_path, cells, absent="negative")
     weights = get_weights(create_model(api.build_job(**get_job_fields(dataset) | {"labels": labels})))
     api.save_model(weights, path := tmp_path / "model.safetensors")
@@ -159,3 +159,10 @@ def test_exported_model_is_not_measured_on_undeclared_labels(tmp_path):
     dataset, _ = import_cells(tmp_path, ["mass", "normal"])
     with pytest.raises(PadsumError, match="--absent negative"):
         align_dataset(api.build_job(**get_job_fields(dataset) | {"labels": JOB_LABELS}), dataset)
+
+
+@pytest.mark.parametrize("labels", [("mass",), JOB_LABELS])
+def test_exported_model_is_not_measured_without_the_negatives_that_have_further_findings(tmp_path, labels):
+    dataset, _ = import_cells(tmp_path, ["mass", "normal", "pneumothorax"] * 4, absent="negative")
+    with pytest.raises(PadsumError, match=r"^4 images have findings .*pneumothorax.*--other-findings"):
+        align_dataset(api.build_job(**get_job_fields(dataset) | {"labels": labels}), dataset)

@@ -9,9 +9,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset
-from padsum.datasets.label_alignment import align_labels, declare_own_labels, describe_dropped_label
+from padsum.datasets.label_alignment import (
+    align_labels,
+    declare_own_labels,
+    describe_dropped_label,
+    find_further_indices,
+    find_label_indices,
+)
 from padsum.datasets.policy import describe_undeclared_labels, has_labels_from_records
 from padsum.errors import ConfigError, PadsumError
+from padsum.formatting import format_names
 from padsum.learning.admission import get_data_fields
 from padsum.learning.calibration import convert_to_logits
 from padsum.learning.head import BuiltinHead
@@ -75,8 +82,23 @@ def align_dataset(job: JobSpec, dataset: Dataset) -> Dataset:
             raise PadsumError(f"the model has the labels {list(job.labels)}, but the data set {problem}")
         if problem := describe_dropped_label(dataset, job.labels):
             raise PadsumError(problem)
-        dataset = align_labels(dataset, job.labels)
+        aligned = align_labels(dataset, job.labels)
+        _check_negatives(dataset, aligned)
+        dataset = aligned
     for name, value in get_data_fields(job, dataset).items():
         if value != getattr(job, name):
             raise PadsumError(f"{name}={value!r} differs from the model's {getattr(job, name)!r}")
     return dataset
+
+
+def _check_negatives(dataset: Dataset, aligned: Dataset) -> None:
+    """Images with another finding are the hard negatives, so metrics without them would overstate a model."""
+    for column, index in enumerate(find_label_indices(dataset, aligned.label_names)):
+        pairs = zip(dataset.splits.values(), aligned.splits.values(), strict=True) if index >= 0 else ()
+        if count := sum(np.count_nonzero(old.labels[:, index] != new.labels[:, column]) for old, new in pairs):
+            findings = [dataset.label_names[item] for item in find_further_indices(dataset, aligned.label_names)]
+            raise PadsumError(
+                f"{count} images have findings that the model lacks ({format_names(findings, len(findings))}), "
+                f"and may or may not be negative for {aligned.label_names[column]!r}; import the data set with a "
+                "--label for each of the model's labels, and with --other-findings negative or --other-findings missing"
+            )
