@@ -29,3 +29,16 @@ def test_leadership_moves_to_a_coordinator_that_reaches_the_hospitals(isolated_c
         simulation.network.partitions.clear()
 
     simulation.run(run_faults)
+
+
+def test_isolated_leader_skips_an_isolated_follower_that_reports_no_fault_yet():
+    [simulation] = create_simulations("striped", 1)
+
+    def run_faults(simulation):
+        leader, follower, reachable = run_until_healthy(simulation)
+        simulation.network.add_partition([leader, follower], simulation.hospitals)
+        run_until(simulation, lambda: follower.term or reachable.term, 60.0)
+        assert not follower.term
+        simulation.network.partitions.clear()
+
+    simulation.run(run_faults)

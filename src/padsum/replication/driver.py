@@ -209,6 +209,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             self._count_awaited_witnesses(),
             frozenset() if count_sets == {(target_count,)} else self._list_incomplete_ids(),
             self._backfill.is_pending,
+            self._faults.peer_routes,
         )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)

@@ -6,7 +6,7 @@ Replicas are compared with each other and never with a constant: if all are slow
 import dataclasses
 import statistics
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from padsum.clock import get_monotonic_time
@@ -91,6 +91,12 @@ def _compute_write_margin_s(own: ReplicaHealthReport) -> float:
     return max(factor * MIN_WRITE_DELAY_S, 2 * own.stall_s)
 
 
+def _classify_route(client_count: int, min_client_count: int, max_client_count: int) -> Degradation:
+    if client_count < min_client_count <= max_client_count:
+        return Degradation.NO_ROUTE
+    return Degradation.ROUTE if client_count + 1 < MIN_CLIENT_SHARE * max_client_count else Degradation.NONE
+
+
 def find_faults(
     own: ReplicaHealthReport, others: Sequence[ReplicaHealthReport], min_client_count: int, failure_timeout_s: float
 ) -> Iterator[tuple[Degradation, Fault]]:
@@ -99,17 +105,15 @@ def find_faults(
         return
     max_client_count = max(other.client_count for other in others)
     route = Fault("route", f"it reaches {own.client_count} hospitals, and another coordinator {max_client_count}")
+    route_degradation = _classify_route(own.client_count, min_client_count, max_client_count)
     is_busy = own.busy_share > MAX_BUSY_SHARE
     # A slow link also drops clients.
     if own.is_link_slow:
         rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
         own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
         yield Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
-    elif not (is_busy or own.is_gaining_clients):
-        if own.client_count < min_client_count <= max_client_count:
-            yield Degradation.NO_ROUTE, route
-        elif own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
-            yield Degradation.ROUTE, route
+    elif route_degradation and not (is_busy or own.is_gaining_clients):
+        yield route_degradation, route
     factor, best_silence_s = BUSY_DELAY_FACTOR if is_busy else 1, min(other.etcd_silence_s for other in others)
     if own.etcd_silence_s > factor * MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * best_silence_s:
         yield Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
@@ -133,6 +137,8 @@ class FaultTracker:
     def __init__(self) -> None:
         self.degradation = Degradation.NONE
         self.faults: dict[FaultCause, Fault] = {}
+        # See `Observation.route_degradations`.
+        self.peer_routes: tuple[tuple[int, Degradation], ...] = ()
         self._durations_s: dict[FaultCause, float] = {}
         self.busy_share = self.etcd_silence_s = 0.0
         self._busy_sample: tuple[float, float] | None = None
@@ -151,6 +157,14 @@ class FaultTracker:
         self._busy_sample = now, busy_time
         if client_count > self._max_client_count:
             self._max_client_count, self._gained_at = client_count, now
+
+    def observe_peer_routes(self, client_counts: Mapping[int, int], min_client_count: int) -> None:
+        """Compare `client_counts`, by replica ID, without the delay and the exemptions of a reported fault."""
+        max_client_count = max(client_counts.values(), default=0)
+        self.peer_routes = tuple(
+            (replica_id, _classify_route(count, min_client_count, max_client_count))
+            for replica_id, count in client_counts.items()
+        )
 
     def observe_etcd(self, silence_s: float, tick_s: float) -> None:
         self.etcd_silence_s = min(silence_s, self.etcd_silence_s + tick_s)

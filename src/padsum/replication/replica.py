@@ -319,6 +319,11 @@ class Replica(Driver[EntryT, StateT]):
         head_index = leader.head.index if leader is not None and leader.head.index else None
         self._lag_meter.handle_tick(self.state.index, head_index, tick_s)
         own, others = self._measure_health(), peers.get_health()
+        client_counts = {
+            peer.replica_id: peers.heartbeats[peer.replica_id].status.health.client_count
+            for peer in peers.get_live_peers()
+        }
+        tracker.observe_peer_routes(client_counts, self.min_client_count)
         findings = list(find_faults(own, others, self.min_client_count, peers.failure_timeout_s))
         if new_address := peers.locations.find_pending_move(peers.coordinators):
             detail = f"it has moved to {new_address}, where it has not been started"

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from padsum.replication.machine.effects import CancelOperation, Effect, Operation, Slot
 from padsum.replication.machine.quorum import Quorum, get_majority
-from padsum.replication.messages import LocalState, Report
+from padsum.replication.messages import Degradation, LocalState, Report
 from padsum.replication.records import LogPosition
 
 RETRY_INTERVAL_S = 0.1
@@ -30,6 +30,8 @@ class Observation(Struct, frozen=True):
     incomplete_ids: frozenset[int] = frozenset()
     # This replica must copy further blobs before it votes.
     lacks_blobs: bool = False
+    # Each peer's ID, and how the clients that it reaches now compare with those of the best peer.
+    route_degradations: tuple[tuple[int, Degradation], ...] = ()
 
 
 class View(Struct, frozen=True):
@@ -45,6 +47,7 @@ class View(Struct, frozen=True):
     held_positions: frozenset[LogPosition]
     awaited_witness_count: int
     incomplete_ids: frozenset[int]
+    route_degradations: tuple[tuple[int, Degradation], ...]
 
     @property
     def replica_ids(self) -> frozenset[int]:

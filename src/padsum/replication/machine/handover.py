@@ -45,6 +45,10 @@ class Handover:
     def poll(self, view: View, candidates: Sequence[Report], head_index: int) -> None:
         context, degradation = self._context, view.own.local.degradation
         better = [report for report in candidates if report.local.degradation < degradation]
+        if degradation in (Degradation.ROUTE, Degradation.NO_ROUTE):
+            # A replica reports no such fault while it is busy or gains clients, however few it reaches.
+            rejected_ids = {replica_id for replica_id, route in view.route_degradations if route >= degradation}
+            better = [report for report in better if report.replica_id not in rejected_ids]
         if better and "handover" not in context.timers:
             delay_s, drain_timeout_s = DELAYS_S[degradation]
             if context.has_lasted(("degraded", degradation), delay_s):

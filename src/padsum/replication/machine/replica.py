@@ -248,6 +248,7 @@ class ReplicaMachine:
             observation.held_positions,
             observation.awaited_witness_count,
             observation.incomplete_ids,
+            observation.route_degradations,
         )
 
     def _run_step(self, view: View) -> None:
