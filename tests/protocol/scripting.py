@@ -5,6 +5,7 @@ from collections import Counter, deque
 
 import numpy as np
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.errors import PadsumError
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
@@ -125,7 +126,9 @@ class Script:
         self._encoder = self.encoder_type(self._generator, None, None)
         signers = [Signer(b"%32d" % key) for key in range(self.hospital_count)]
         members = tuple(Member(key, f"hospital-{key}", signer.public_key) for key, signer in enumerate(signers))
-        roster = sign_roster(Roster("test", 1, members, (), self.hospital_count), AUTHORITY)
+        roster = sign_roster(
+            Roster("test", 1, members, (), self.hospital_count, cluster_version=CLUSTER_VERSION), AUTHORITY
+        )
         self.hosts = [Host(self, self._encoder) for _ in signers]
         self.hospitals = [
             Hospital(

@@ -72,7 +72,9 @@ def main():
     parser.add_argument("--cohorts", action="store_true", help="several tiny jobs with their own cohorts")
     parser.add_argument("--replicas", action="store_true", help="new disks, unfinished copies, three or five replicas")
     parser.add_argument("--records", action="store_true", help="real jobs, new imports and a second federation")
+    parser.add_argument("--cluster-version", type=int, default=Simulation.cluster_version, help="at the start")
     arguments = parser.parse_args()
+    Simulation.cluster_version = arguments.cluster_version
     single_type = ReplicaChangeSimulation if arguments.replicas else Simulation
     tiny_type = SeveralJobsSimulation if arguments.cohorts else single_type
     job_type = JobSimulation if arguments.learning else tiny_type

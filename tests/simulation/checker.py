@@ -360,6 +360,8 @@ class Checker:
             rows = values.reshape(row_count, segment.row_length)
             # Each withheld pad leaves one row empty.
             empty_indexes = [index for index, row in enumerate(rows) if not row.any()][:withheld_count]
+            is_withheld_row_empty = len(empty_indexes) == min(withheld_count, row_count)
+            self.require(is_withheld_row_empty, "P1", f"{label} has a share in the row of a withheld pad")
             symbols += b"".join(row.tobytes() for index, row in enumerate(rows) if index not in empty_indexes)
             offset += segment.field.get_encoded_size(count)
         self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in symbols, "P1", f"{label} is not masked")

@@ -7,6 +7,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.coordinator.maintenance_requests import HandOverLeadership, PruneAggregates
 from padsum.coordinator.requests import ChangeRoster
 from padsum.errors import PadsumError
@@ -386,8 +387,9 @@ class Faults:
         self._run_at_leaders(replay_plan)
 
     def inject_roster_change(self, duration_s):
-        """Commit a new version of the roster, with the same members."""
-        roster = replace(self._simulation.signed_roster.roster, version=1 + self.counts["roster_change"])
+        """Commit a new version of the roster, with the same members and the latest cluster version."""
+        version = 1 + self.counts["roster_change"]
+        roster = replace(self._simulation.signed_roster.roster, version=version, cluster_version=CLUSTER_VERSION)
         request = ChangeRoster(sign_roster(roster, Signer(AUTHORITY_KEY)))
         self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from padsum.compatibility import CLUSTER_VERSION
 from padsum.masking.policy import Policy
 from padsum.protocol.log import JobChanged
 from padsum.protocol.roster import Endpoint, Member, Roster, sign_roster
@@ -42,6 +43,9 @@ class Result:
 
 class Simulation:
     """With `is_long`, faults last LONG_FAULT_PERIOD_S and the daemons poll as often as in a deployment."""
+
+    # Of the first roster. Each `roster_change` commits CLUSTER_VERSION.
+    cluster_version = CLUSTER_VERSION
 
     def __init__(
         self, seed, *, fault_kinds=(), is_long=False, is_verbose=False, hospital_count=None, aggregator_node_count=None
@@ -154,7 +158,7 @@ class Simulation:
             tuple(Member(machine.node_id, machine.name, machine.name.encode()) for machine in machines)
             for machines in (self.hospitals, self.coordinators)
         )
-        roster = Roster("simulation", 1, hospitals, coordinators, len(hospitals))
+        roster = Roster("simulation", 1, hospitals, coordinators, len(hospitals), cluster_version=self.cluster_version)
         endpoints = tuple(Endpoint("aggregator", item.node_id, f"{item.name}:1") for item in self.aggregators)
         self.signed_roster = sign_roster(replace(roster, endpoints=endpoints), Signer(AUTHORITY_KEY))
         self.log(f"{self.policy} {self.settings} hospitals={len(hospitals)} coordinators={len(coordinators)}")

@@ -43,6 +43,7 @@ class HashKey:
 
 def _build_replacements(simulation):
     timeline, checker = simulation.timeline, simulation.checker
+    nonce_source = SimpleNamespace(urandom=random.Random("nonces").randbytes)
 
     def consume_observed_pads(pads, *arguments, **options):
         matrices = consume_pads(pads, *arguments, **options)
@@ -67,6 +68,9 @@ def _build_replacements(simulation):
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,
+        "protocol.hospital.round.os": nonce_source,
+        "keys.grants.os": nonce_source,
+        "keys.draw_fence.os": nonce_source,
         "datapath.rounds.RoundUploads": create_faulty_uploads_type(timeline),
         # Small parts, so that a connection can end within a blob.
         "datapath.blobs.PART_BYTES": 64,

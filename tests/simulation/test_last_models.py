@@ -1,12 +1,9 @@
 """A site gets the last model of a job that has left the log's state while it was down, if it has taken part."""
 
-from functools import partial
-
 import pytest
 
 from padsum.coordinator.requests import SetJobStatus
 from padsum.learning.model import load_model
-from padsum.protocol.roster import Roster
 from tests.simulation.test_lost_statistic import StatisticSimulation
 from tests.simulation.test_sequences import run_until
 
@@ -44,7 +41,6 @@ def test_only_the_consenting_contributors_get_the_last_model(monkeypatch, is_sto
         model = read_stored_model(refusing, job_id)
         assert model is None or model.digest != digest
 
-    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
     monkeypatch.setattr("padsum.protocol.log_transitions.MAX_ENDED_JOB_COUNT", 0)
     simulation = StatisticSimulation()
     simulation.run(run_faults)

@@ -1,11 +1,8 @@
 """A site that returns with an old bundle and an old data directory uploads nothing that it has refused since."""
 
-from functools import partial
-
 import pytest
 
 from padsum.config.site import DECISIONS_FILE_NAME
-from padsum.protocol.roster import Roster
 from tests.simulation.loop import ViolationError
 from tests.simulation.real_jobs import JobFaults, JobSimulation
 from tests.support.planting import plant_wrappers, return_constant
@@ -38,11 +35,6 @@ class OldBundleFaults(JobFaults):
     def _list_logged_copies(self, machine):
         leaders = (item.term.leader for item in self._simulation.coordinators if item.term)
         return {leader.state.get_restrictions(machine.node_id) for leader in leaders}
-
-
-@pytest.fixture(autouse=True)
-def committed_cluster_version(monkeypatch):
-    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
 
 
 def run_seed(seed, *fault_kinds):

@@ -1,5 +1,4 @@
 import asyncio
-from functools import partial
 from typing import NamedTuple
 from unittest import mock
 
@@ -7,13 +6,13 @@ import pytest
 
 from padsum.keys import grants
 from padsum.keys.client import KeyClient
-from padsum.protocol.roster import Roster
 from tests.simulation.devices import DeviceService
 from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
 from tests.simulation.test_sequences import run_until
 from tests.support.keys import is_withheld
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 8
@@ -121,9 +120,37 @@ def test_devices_that_hold_no_key_for_the_peer_stall_the_rounds_and_are_reported
     assert any("dec_keys returned status=400" in detail for detail in problem_details)
 
 
-def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round(monkeypatch, problem_details):
+def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round_once_detected(monkeypatch, problem_details):
     """Such a device delays the rounds until the sites have detected it, and breaks no other promise."""
-    serve_call, detected_at, drop_times = DeviceService.serve_call, 20.0, []
+    simulation, drop_times = create_simulation_with_dropping_devices(monkeypatch)
+    detected_at, wait_reasons, early_round_ids = 20.0, set(), set()
+
+    def has_ended():
+        jobs = (job for machine in simulation.coordinators if machine.term for job in machine.term.leader.jobs.values())
+        wait_reasons.update(job.wait.reason for job in jobs if job.wait)
+        if simulation.timeline.now < detected_at:
+            early_round_ids.update(simulation.checker.saved_rounds)
+        return simulation.timeline.now >= detected_at + 60.0
+
+    result = simulation.run(lambda _: run_until(simulation, has_ended, detected_at + 61.0))
+    assert any(reason.startswith("key shortage") for reason in wait_reasons)
+    assert any("dec_keys returned status=400" in detail for detail in problem_details)
+    assert max(drop_times) < detected_at
+    assert result.counts["saved_rounds"] - len(early_round_ids) >= 60.0 // simulation.settings.interval_s
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the sites take turns only after they have lost key")
+def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round(monkeypatch):
+    simulation, _ = create_simulation_with_dropping_devices(monkeypatch)
+    result = simulation.run(lambda _: run_until(simulation, lambda: simulation.timeline.now >= 60.0, 61.0))
+    assert result.counts["saved_rounds"]
+    with mark_known_issue():
+        assert result.counts["saved_rounds"] >= 60.0 // simulation.settings.interval_s
+
+
+def create_simulation_with_dropping_devices(monkeypatch):
+    """Also return the times at which a call has dropped a key."""
+    serve_call, drop_times = DeviceService.serve_call, []
 
     def drop_unfetched_keys(self, machine, peer_id, call, request):
         if call == "enc_keys":
@@ -133,23 +160,9 @@ def test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round(monke
         return serve_call(self, machine, peer_id, call, request)
 
     monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
-    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
-    wait_reasons, early_round_ids = set(), set()
-
-    def has_ended():
-        jobs = (job for machine in simulation.coordinators if machine.term for job in machine.term.leader.jobs.values())
-        wait_reasons.update(job.wait.reason for job in jobs if job.wait)
-        if simulation.timeline.now < detected_at:
-            early_round_ids.update(simulation.checker.saved_rounds)
-        return simulation.timeline.now >= detected_at + 60.0
-
     monkeypatch.setattr(simulation, "_wait_for_progress", lambda: simulation.build_result(0.0))
-    result = simulation.run(lambda _: run_until(simulation, has_ended, detected_at + 61.0))
-    assert any(reason.startswith("key shortage") for reason in wait_reasons)
-    assert any("dec_keys returned status=400" in detail for detail in problem_details)
-    assert max(drop_times) < detected_at
-    assert result.counts["saved_rounds"] - len(early_round_ids) >= 60.0 // simulation.settings.interval_s
+    return simulation, drop_times
 
 
 def test_rounds_go_on_when_a_holder_of_buffered_pads_falls_silent_after_the_plan(monkeypatch):
@@ -162,7 +175,6 @@ def test_rounds_go_on_when_a_holder_of_buffered_pads_falls_silent_after_the_plan
 
     handle_payload = grants.PadGrants.handle_payload
     monkeypatch.setattr(grants.PadGrants, "handle_payload", ignore_first_holder)
-    monkeypatch.setattr("tests.simulation.federation.Roster", partial(Roster, cluster_version=2))
     simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
 
     def has_sum_with_withheld_pads():

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from padsum.compatibility import CLUSTER_VERSION
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
 
@@ -15,9 +16,11 @@ BATCH_SIZE = 20
 
 @pytest.mark.filterwarnings("error:coroutine .* was never awaited", "error::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, BATCH_SIZE))
-def test_promises_hold_and_every_hospital_progresses(first_seed):
+@pytest.mark.parametrize("cluster_version", [CLUSTER_VERSION - 1, CLUSTER_VERSION])
+def test_promises_hold_and_every_hospital_progresses(monkeypatch, cluster_version, first_seed):
+    monkeypatch.setattr(Simulation, "cluster_version", cluster_version)
     for seed in range(first_seed, first_seed + BATCH_SIZE):
-        print(f"replay with: python -m tests.simulation {seed}")
+        print(f"replay with: python -m tests.simulation {seed} --cluster-version {cluster_version}")
         assert Simulation(seed).run().counts["saved_rounds"] > 0
 
 

@@ -1,5 +1,6 @@
 import itertools
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -36,8 +37,10 @@ class SlowDrawScript(Script):
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
+def test_update_on_a_model_that_replaced_the_plans_is_not_masked(monkeypatch, is_replaced):
     """With opposite constant models, one statistic sum would give a hospital's weight apart from the others'."""
+    # Both runs must choose the same upload ID.
+    monkeypatch.setattr("padsum.protocol.hospital.round.os", SimpleNamespace(urandom=bytes))
     script = SlowDrawScript()
     script.run_until(lambda: script.draw)
     hospital = script.hospitals[0]
