@@ -130,6 +130,21 @@ async def test_run_with_its_old_disk_repeats_no_pad_under_a_lying_leader(snapsho
     assert await snapshot.draw_material(2) is None
 
 
+async def test_holder_whose_disk_has_moved_on_stops_before_it_repeats_a_grant(snapshot, relay):
+    """Only the sender has its old disk."""
+    holder = relay.clients[1]
+    holder_link, holder_counter = copy_link_memory(holder._buffered_links[0]), copy.copy(holder._fence._counter)
+    assert await snapshot.draw_material(1)
+    snapshot.resume_run(restores_disk=True)
+    vars(holder._buffered_links[0]).update(vars(holder_link))
+    holder._fence._counter = holder_counter
+    draw = asyncio.create_task(snapshot.draw_material(2, 3600))
+    await wait_until_async(lambda: relay._tasks[1].done() or draw.done())
+    assert draw.cancel()
+    assert relay._tasks.pop(1).exception().subgroup(InvariantError)
+    await relay.clients.pop(1).close()
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the link's other end records a grant")
 async def test_link_repeats_no_pad_if_both_ends_are_resumed_with_their_disks_under_a_lying_leader(snapshot, relay):
     holder_link = relay.clients[1]._buffered_links[0]

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import ssl
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import cast
@@ -20,7 +21,7 @@ from padsum.keys.call_turns import TURN_PREFIX
 from padsum.keys.device import get_call_path
 from padsum.keys.draw_fence import DrawCounter, DrawFence
 from padsum.keys.endpoint import Endpoint, is_task_running
-from padsum.keys.grants import GRANT_PREFIX, GrantWait, PadGrants
+from padsum.keys.grants import GRANT_PREFIX, SLOW_HOLDER_FACTOR, GrantWait, PadGrants
 from padsum.keys.health import HealthTests
 from padsum.keys.link import BufferedLink
 from padsum.keys.repeat_guard import RepeatGuard
@@ -40,7 +41,7 @@ from padsum.scheduling.buffers import DrawSummary
 from padsum.scheduling.capacity import INDEPENDENT_LINKS
 from padsum.scheduling.slow_links import SLOW_LATENCY_S
 from padsum.scheduling.stock import LinkStock
-from padsum.tasks import gather_results
+from padsum.tasks import Notifier, gather_results
 from padsum.transport.tls import Credentials
 
 SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
@@ -55,6 +56,8 @@ WARNING_INTERVAL_S = 30.0
 TARGET_REPORT_BYTES = 64 << 10
 # The drawn key of all buffered links, whatever pad size the leader announces.
 MAX_BUFFER_BYTES = 512 << 20
+# While the disk hangs, earlier replies to requests for grants are dropped.
+MAX_UNSENT_GRANT_COUNT = 1 << 16
 
 
 def create_endpoint(settings: KeySettings, device: KeyDevice, sae_id: str, context: ssl.SSLContext) -> Endpoint:
@@ -97,6 +100,9 @@ class KeyClient:
         self._fence: DrawFence | None = None
         self._grants = PadGrants(self._create_authenticator, self._send_payloads)
         self._needs_grants = False
+        # (peer ID, payload)
+        self._unsent_grants: deque[tuple[int, bytes]] = deque(maxlen=MAX_UNSENT_GRANT_COUNT)
+        self._new_grants = Notifier()
         self._send: Callable[[KeyReport], object] = lambda _: None
         self._is_connected: Callable[[], bool] = lambda: False
         self._forwarded_at = math.inf
@@ -132,7 +138,22 @@ class KeyClient:
         self._send, self._is_connected = send, is_connected
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._totals_file.run())
+            tasks.create_task(self._send_grants())
             await self._poll_sources(send, is_connected)
+
+    async def _send_grants(self) -> None:
+        """Raise InvariantError if another run from a memory snapshot may have granted the same keys."""
+        while True:
+            await self._new_grants.wait_until(lambda: self._unsent_grants)
+            reports: list[dict[int, bytes]] = [{}]
+            for peer_id, payload in self._unsent_grants:
+                if peer_id in reports[-1]:
+                    reports.append({})
+                reports[-1][peer_id] = payload
+            self._unsent_grants.clear()
+            if await cast(DrawFence, self._fence).confirm_grants():
+                for payloads in reports:
+                    self._send_payloads(payloads)
 
     async def _poll_sources(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         report_at, had_problems, was_connected = -math.inf, False, False
@@ -186,7 +207,6 @@ class KeyClient:
         now = get_monotonic_time()
         self._check_leader_silence(now)
         self._forwarded_at = now
-        replies: list[dict[int, bytes]] = []
         for peer_id, payload in message.payloads:
             if peer_id == self._hospital_id and self._fence is not None:
                 self._fence.handle_echo(payload)
@@ -194,13 +214,10 @@ class KeyClient:
                 continue
             elif payload.startswith(GRANT_PREFIX) and not payload.startswith(TURN_PREFIX):
                 if reply := self._grants.handle_payload(peer_id, link, payload):
-                    if not replies or peer_id in replies[-1]:
-                        replies.append({})
-                    replies[-1][peer_id] = reply
+                    self._unsent_grants.append((peer_id, reply))
+                    self._new_grants.notify()
             else:
                 cast(StandardSource, self._sources_by_peer[peer_id]).handle_payload(peer_id, payload, now)
-        for payloads in replies:
-            self._send_payloads(payloads)
 
     def list_problems(self) -> list[KeyProblem]:
         return [
@@ -242,7 +259,10 @@ class KeyClient:
         peer_ids, session_count = tuple(dict.fromkeys(peer_ids)), self._session_count
         buffered_ids = self._buffered_links.keys() & peer_ids
         pads = await draw_from_sources(key for key in peer_ids if key in buffered_ids)
-        wait = GrantWait(spare_count, min_timeout_s / 2, DRAW_TIMEOUT_FRACTION * void_after_s)
+        max_timeout_s = DRAW_TIMEOUT_FRACTION * void_after_s
+        # A graph has no implicit pads, and there a withheld pad takes one of its ends off the list.
+        slow_timeout_s = SLOW_HOLDER_FACTOR * min_timeout_s if implicit_count else max_timeout_s
+        wait = GrantWait(spare_count, min_timeout_s / 2, slow_timeout_s, max_timeout_s)
         if needs_grants := self._needs_grants:
             await self._grants.withhold_ungranted(pads, 0, wait)
         usable_ids = [key for key in peer_ids if key not in pads or not pads[key].is_withheld]

@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 
 class DrawCounter:
-    """The size of a file that grows by one byte per draw. An append is atomic, unlike a read followed by a write."""
+    """The size of a file that grows by one byte per draw or batch of grants. Only an append is atomic."""
 
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / DRAW_COUNTER_FILE_NAME
@@ -33,7 +33,7 @@ class DrawCounter:
             try:
                 await asyncio.to_thread(self._append_byte)
             except OSError as error:
-                logger.error("cannot write %s, so no update is masked with buffered key: %s", self._path, error)
+                logger.error("cannot write %s, so no buffered pad is used or granted: %s", self._path, error)
                 return False
             return True
 
@@ -76,6 +76,10 @@ class DrawFence:
             return False
         finally:
             del self._echoes[nonce]
+
+    async def confirm_grants(self) -> bool:
+        """Return whether the grants that are recorded so far may be sent. A snapshot from before them lacks them."""
+        return await self._counter.increment_count()
 
     def handle_echo(self, nonce: bytes) -> None:
         if (echo := self._echoes.get(nonce)) is not None and not echo.done():

@@ -30,6 +30,7 @@ from padsum.keys.health import find_pad_failure
 from padsum.keys.held_keys import DropDetector
 from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
 from padsum.masking.pad import Pad
+from padsum.protocol.manifests import NO_PAD_MAC
 
 MAX_OFFER_KEY_COUNT = 1024
 # Bounds the keys that stay unfetched in the device if the peer stops.
@@ -50,10 +51,8 @@ MAC_KEY_BYTES = 32
 
 # A pad's reference has 16 bytes per range of keys: the stream ID, the first index and the key count. It ends with a
 # CRC-32 of the key IDs, which tells other keys from damaged ones, and the MAC.
-_CRC_BYTES = 4
-_MAC_BYTES = KEY_ID_SIZE - _CRC_BYTES
-# In the reference of a pad that its sender has withheld, or has yet to be granted.
-_NO_MAC = bytes(_MAC_BYTES)
+_MAC_BYTES = len(NO_PAD_MAC)
+_CRC_BYTES = KEY_ID_SIZE - _MAC_BYTES
 _INDEX_BITS = 40
 _COUNT_BITS = 24
 INDEX_LIMIT = 2**_INDEX_BITS
@@ -309,7 +308,7 @@ class BufferedLink:
     def grant_pad(self, stage: int, nonce: bytes, reference: bytes) -> bytes | None:
         """Return the key IDs of a peer's pad, or None if one of its keys is absent or granted to another `nonce`."""
         blocks = [block for ends in self._decode_ranges(reference) for block in self._incoming.find_range(*ends)]
-        if not blocks or _encode_ranges(self._peer.stream_id, blocks) + _NO_MAC != reference:
+        if not blocks or _encode_ranges(self._peer.stream_id, blocks) + NO_PAD_MAC != reference:
             return None
         if reference not in self._grants:
             first_index, end_index = min(item.first_index for item in blocks), max(item.end_index for item in blocks)
@@ -326,7 +325,7 @@ class BufferedLink:
         """
         blocks = self._take_copies(reference)
         if (
-            reference.endswith(_NO_MAC)
+            reference.endswith(NO_PAD_MAC)
             or _encode_ranges(self._peer.stream_id, blocks) != reference[:-_MAC_BYTES]
             or sum(len(block.material) for block in blocks) < MAC_KEY_BYTES + size_bytes
         ):
@@ -557,7 +556,7 @@ class BufferedLink:
 
 def remove_mac(reference: bytes) -> bytes:
     """Return a reference that depends on no key byte. A holder destroys the copy that it names, and gets no pad."""
-    return reference[:-_MAC_BYTES] + _NO_MAC
+    return reference[:-_MAC_BYTES] + NO_PAD_MAC
 
 
 def _check_health(blocks: list[Block]) -> None:

@@ -21,6 +21,8 @@ KEY_ID_BYTES = 16
 UPLOAD_ID_BYTES = 8
 # A buffered pad and its MAC key are joined from keys of at least 256 bits, and its reference ends with the MAC.
 MIN_KEY_BYTES = 32
+# It replaces that MAC if the sender has withheld the pad, or has yet to get its grant.
+NO_PAD_MAC = bytes(12)
 
 
 class ManifestPart(NamedTuple):

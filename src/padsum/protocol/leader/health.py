@@ -57,6 +57,15 @@ class RoundObservations:
     is_sum_rejected: bool = False
     draw: Draw | None = None
     opened_at: float = math.inf
+    withheld_pads: set[tuple[int, int]] = field(default_factory=set)
+
+    def list_spared_pads(self) -> set[tuple[int, int]]:
+        """Return the pads of the holders whose grants came too late for most senders, if that has cost no sum."""
+        if not (self.withheld_pads and self.has_exact_sum):
+            return set()
+        withheld_counts = Counter(holder_id for _, holder_id in self.withheld_pads)
+        good_counts = self.verified_pads.count_pads(1)
+        return {pad for pad in self.withheld_pads if withheld_counts[pad[1]] > max(good_counts[pad[1]], 1)}
 
     def record_fault(self, hospital_id: int, message_name: str, round_id: int, reason: str) -> None:
         self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {reason}"
@@ -170,7 +179,7 @@ class HospitalHealth(_Penalties):
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
-        bad_pads = observations.missing_pads | observations.corrupt_pads
+        bad_pads = (observations.missing_pads - observations.list_spared_pads()) | observations.corrupt_pads
         failures: dict[int, str] = {}
         working_ids: set[int] = set()
         if bad_pads or self.hospital_penalties:

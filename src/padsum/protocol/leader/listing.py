@@ -4,7 +4,7 @@ It has no timers and no payloads. Sets of senders are bitmaps, so no step visits
 """
 
 from collections.abc import Collection, Set
-from itertools import islice
+from itertools import islice, repeat
 
 import numpy as np
 
@@ -16,7 +16,7 @@ from padsum.protocol.leader.decoding import ClosedSum
 from padsum.protocol.leader.effects import Commit, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.log import RoundClosed
-from padsum.protocol.manifests import split_manifests
+from padsum.protocol.manifests import NO_PAD_MAC, split_manifests
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import Acknowledge, Manifest, Manifests
 from padsum.protocol.signing import compute_digest, encode_canonically
@@ -51,6 +51,13 @@ class Listing:
         """Add a sender's first manifest. It has passed `verify_manifest`, and its payload has been added."""
         self.manifests[manifest.sender_id] = manifest
         self._uploader_mask |= 1 << manifest.sender_id
+        if any(map(bytes.endswith, manifest.key_ids, repeat(NO_PAD_MAC))):
+            recipient_ids = self._scheme.get_recipient_ids(manifest.sender_id, manifest.skipped_ids)
+            self._observations.withheld_pads.update(
+                (manifest.sender_id, holder_id)
+                for holder_id, reference in zip(recipient_ids, manifest.key_ids, strict=True)
+                if reference.endswith(NO_PAD_MAC)
+            )
 
     def build_manifest_messages(self, holder_ids: Collection[int], start: int, stop: int) -> list[Send]:
         """Return each holder's parts of the manifests from index `start` to `stop`, in the order of arrival.
