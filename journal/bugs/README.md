@@ -11,6 +11,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A job that "fits the key links" saved no round](accepted-job-never-runs.md)
 - [An added operator became the signer](added-operator-became-the-signer.md)
 - [Two alerts fired on a healthy federation](alerts-on-a-healthy-federation.md)
+- [Two jobs with one encoder attempted its statistic at the same time](aliased-statistics-were-released-at-once.md)
 - [After a recovery, every hospital counted as left out](all-left-out-after-recovery.md)
 - [A PNG file with several frames was accepted](animated-png.md)
 - [API calls in several threads ended in a RuntimeError](api-threads-shared-a-set.md)
@@ -29,31 +30,38 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [On a slow line, each message waited for 0.5 MB of another job's data](buffers-delay-small-jobs.md)
 - [A burst of connections at one port ended handshakes at another](burst-at-one-port-ended-handshakes.md)
 - [The cache held an unkeyed hash of each DICOM patient ID](cache-held-unkeyed-patient-ids.md)
+- [A cancelled connection logged "Fatal error on SSL protocol"](cancelled-connection-logged-a-traceback.md)
 - [An entry whose write had been cancelled was overwritten without a copy](cancelled-write-was-not-archived.md)
 - [The simulation's checker forgot rounds that a recovery had kept](checker-forgot-saved-rounds.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
+- [The check for inverted classes refused correct imports, and missed two inversions](class-check-refused-synonyms.md)
 - [A clock that was ahead cost a second recovery](clock-ahead-cost-second-recovery.md)
 - [After a clock was set back, an old bundle forgot a refusal](clock-step-forgot-refusal.md)
 - [A table's code meaning excluded frontal images](code-meaning-excluded-frontal-images.md)
+- [A command after the loss of `site.toml` changed other settings](command-after-lost-settings-file.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [Four commands misdescribed a job or a value](commands-misdescribed-a-job.md)
 - [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)
+- [`cluster-version --commit` advised an option that it lacks](commit-advised-an-option-that-it-lacks.md)
 - [The commit of a cluster version left needed hospitals behind](commit-left-needed-hospitals-behind.md)
 - [The commit of a cluster version trusted a former leader's report](commit-trusted-former-leaders-report.md)
+- [A completed transaction was merged again after a power failure](completed-transaction-was-replayed.md)
 - [`bronchopneumonia` was a negative for pneumonia](compound-finding-was-negative.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
 - [`site confirm-ledger` as root kept the daemon from starting](confirmation-by-root-blocked-the-daemon.md)
 - [A healthy hospital stayed out of all rounds after congestion](congested-hospital-stays-out.md)
-- [One connection reset failed the start of a large job](connection-reset-failed-large-start.md)
+- [Connection resets failed the start of a large job](connection-reset-failed-large-start.md)
 - [The continuation after a recovery did not name its epsilon](continuation-hid-lost-epsilon.md)
 - [A printed continuation trained uncentered, or failed](continuation-was-uncentered-or-failed.md)
 - [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
 - [The manual contradicted itself](contradictions-in-the-manual.md)
 - [A job update left a stale control variate](control-variates-after-update.md)
 - [Costs that only a hospital's own ledger had](costs-lost-with-a-ledger.md)
+- [The 33rd count in a row took the default labels](count-forgot-the-latest-labels.md)
 - [A count answered "no case" for a finding that the sites had](count-missed-another-spelling.md)
 - [A count read another data set, and counted hospitals below the limit](count-of-other-data-and-partial-answers.md)
+- [Hospitals with intact disks verified a log that lacked their last round](crashed-witnesses-verified-an-old-log.md)
 - [Damage that made a computation raise was not named](damage-behind-an-exception.md)
 - [One damaged log entry blocked every export from a backup](damaged-backup-blocked-every-export.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
@@ -75,6 +83,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A decision before a site's first job had no copy](decision-before-the-first-job-had-no-copy.md)
 - [A site sent the statistic after refusing it, and stored an unapproved revision](decisions-asked-too-early.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
+- [A device that drops the unfetched keys of other links supplied hardly any key](device-drops-keys-of-other-links.md)
 - [A device that drops unfetched keys gave no round](device-drops-unfetched-keys.md)
 - [A key device for an added hospital blocked changes of the servers](device-of-added-hospital-blocked-moves.md)
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
@@ -88,6 +97,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
 - [The lost files of a discarded job awaited repair for good](discarded-job-awaited-repair.md)
+- [A site without its ledger counted nothing for a discarded job](discarded-job-counted-nothing.md)
 - [Discarding a job hid earlier jobs without privacy](discarded-job-hid-unprotected-jobs.md)
 - [Discarding a job charged every hospital for all earlier jobs](discarded-job-lost-participation.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
@@ -96,6 +106,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
 - [A draining queue kept the model of every finished job](draining-queue-keeps-models.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [Early stopping cut a Flower server's schedule short](early-stopping-cut-a-schedule.md)
+- [An edit reached a running Flower job](edit-reached-a-forked-call.md)
 - [A coordinator with an empty disk inflated the rates of rounds](empty-disk-inflated-rates.md)
 - [A lack of memory in the encoder crashed the process](encoder-crashes-without-memory.md)
 - [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
@@ -106,12 +118,14 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [After a failure of etcd, rounds waited for absent hospitals](etcd-failure-awaited-absent-hospitals.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
+- [An evaluation gave the AUC of nine hospitals as that of 22](evaluation-hid-failed-sites.md)
 - [An evaluation ran other code than the model's](evaluation-with-other-module-code.md)
 - [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
 - [A valid read-only operator hid another's expired certificate](expired-operator-beside-read-only.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A model's own job started again without privacy](exported-job-lost-its-privacy.md)
+- [An extended job exceeded a hospital's epsilon](extended-job-exceeded-hospital-epsilon.md)
 - [Subgroups that an extension added had no results](extension-had-no-subgroups.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A failed disk beside a returning coordinator stopped the rounds (open in part)](failed-disk-beside-an-excluded-replica.md)
@@ -126,6 +140,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
+- [A finished job without a reachable model was listed as running](finished-job-without-a-model-was-running.md)
+- [Just after a start, a job that fits a trunk was refused](first-rate-refused-a-job-on-a-trunk.md)
 - [At a hospital, `client_fn` ran before the fork](flower-client-created-before-the-fork.md)
 - [A `client_fn` that runs once per process never trained](flower-client-function-ran-once.md)
 - [One Flower client served a whole job](flower-client-reused.md)
@@ -156,6 +172,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
 - [The import misread further spellings of a view or an age](further-spellings-of-views-and-ages.md)
+- [A file that a wrong clock had dated blocked all device key](future-file-time-blocked-device-key.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [Reports and exports called a given model private](given-model-called-private.md)
 - [A contributor that drew no pad passed no snapshot check](graph-contributor-without-draw.md)
@@ -183,18 +200,23 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
 - [A new leader awaited an inherited round's silent holders](inherited-round-awaited.md)
 - [`init` confirmed a key age that nobody had stated](init-confirmed-a-stored-key-age.md)
-- [An installation under a running hospital spoiled rounds (open for 0.5.0)](installation-under-running-hospital.md)
+- [`--initial-model` dropped the model's `trainer_options`](initial-model-lost-its-options.md)
+- [An installation under a running hospital spoiled rounds](installation-under-running-hospital.md)
 - [A plug-in whose import extends the search path counted as not installed](installed-plug-in-was-refused.md)
 - [An interrupted upload started again](interrupted-uploads.md)
 - [A new leader ignored the interval](interval-after-leader-change.md)
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
+- [An isolated leader handed over to a follower that was isolated too](isolated-leader-chose-an-isolated-successor.md)
 - [A job update at a new leader removed a saved round from the model](job-change-undoes-inherited-round.md)
 - [One job's error crashed every leader in turn](job-error-crashes-every-leader.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [Long round IDs shifted the columns of the job list](job-list-misaligned-after-recovery.md)
 - [A job without a model stayed current at the sites](job-without-model-stays-current-at-sites.md)
+- [A job without a model was "on time"](job-without-model-was-on-time.md)
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [A job starved beside one that did not need its key](jobs-starve-beside-others.md)
 - [Jobs that waited for hubs kept the leader busy](jobs-without-hubs-kept-the-leader-busy.md)
+- [`join` refused a moved coordinator whose keys `init` had generated](join-refused-a-generated-etcd-key.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
 - [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
 - [A damaged JPEG marker with unusual subsampling aborted the process](jpeg-marker-with-unusual-subsampling.md)
@@ -203,14 +225,18 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [JPEG data with unusual subsampling was refused](jpeg-subsampling-refused.md)
 - [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
+- [A key server that had forgotten its draws let two uploads count under one plan](key-server-forgot-its-draws.md)
 - [A job's key share was wrong for minutes](key-share-lags.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
+- [`--label` inverted a class](label-option-inverted-a-class.md)
 - [A follower that lagged during a job update could never load that job](lagging-follower-never-loads-job.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [Smaller jobs kept a large one from the memory of their hubs](large-job-starved-of-hub-memory.md)
 - [Large logits gave too low an AUC](large-logits-tied.md)
+- [A large fixed seed counted as none](large-seed-counted-as-none.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [A site that was down while 33 jobs ended never got its last model](last-model-of-an-evicted-job.md)
+- [A late participant list failed the test of mixed releases](late-list-failed-the-upgrade-tests.md)
 - [An old bundle that returned late had no budget to count for a lost job](late-old-bundle-had-no-budget-to-count.md)
 - [A site stored its last model version after 60 s instead of 10](late-site-model.md)
 - [A leader without a model ignored the hospitals' log entries](leader-without-model-ignored-hospitals.md)
@@ -221,6 +247,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A list of prevalences gave every label the last one](list-of-prevalences.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
 - [A device with long error replies supplied no key for 15 minutes](long-error-reply-blocks-device.md)
+- [A long job name outside ASCII had no TensorBoard run](long-name-broke-tensorboard.md)
 - [Tests that were loosened after a failure](loosened-tests.md)
 - [A private job accepted a loss from a site's own labels](loss-from-a-sites-own-labels.md)
 - [One outage or restore lost the feature statistic for all later jobs](lost-feature-statistic.md)
@@ -237,12 +264,15 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
 - [A model file chose the code that `job start` ran](model-file-named-the-code.md)
+- [A Flower model was validated only at the hospital IDs of its training](model-kept-its-partition-count.md)
+- [A model's inherited option made `job start` run a file](model-option-ran-a-file.md)
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
 - [Errors for `squeeze()` and recurrent layers named no cause](module-errors-without-a-cause.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
 - [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
 - [A module without any gradient finished its job as a success](module-without-gradient.md)
 - [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
+- [A moved plug-in directory stopped a running job](moved-plugin-stopped-its-job.md)
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
 - [Rounds resumed a minute after a needed hub's disk had recovered](needed-hub-stays-suspended.md)
 - [A table with "no pneumonia" gave a job only its cases](negated-finding-lost-its-negatives.md)
@@ -252,12 +282,14 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Another backbone skipped the check for new pseudonyms](new-backbone-skipped-stable-id-check.md)
 - [A new bundle read the patients whom the former one had left out](new-bundle-read-moved-patients.md)
 - [A site's new enrollment looked like a rehearsal](new-enrollment-looked-like-a-rehearsal.md)
+- [A new leader forgot that the wait after an enrolment was ended](new-leader-forgot-an-accepted-enrolment.md)
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
 - [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
 - [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
 - [Under strong noise, the sensitive threshold flagged every image](noise-margin-flagged-every-image.md)
 - [Noise alone removed a label's calibration](noise-removed-a-calibration.md)
+- [A noisy model failed the upgrade test once](noisy-auc-failed-the-upgrade-test.md)
 - [A NumPy number among the job keys ended in a traceback](numpy-setting-crashed.md)
 - [An old bundle and a recovery together forgot a job's cost](old-bundle-and-recovery-forget-a-job.md)
 - [A site with an old bundle forgot a job that the restored log had as queued](old-bundle-forgets-a-queued-job.md)
@@ -268,7 +300,10 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Two allowed versions of msgspec broke rounds and the authority](old-msgspec-was-allowed.md)
 - [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
 - [An older job closed both of two simultaneous admissions](older-job-closed-both-admissions.md)
+- [One participant that was cut off let the others verify an old log](one-cut-off-witness-let-others-verify-an-old-log.md)
 - [One site's hung disk stopped all rounds on key devices](one-direction-hid-a-stopped-link.md)
+- [One hospital could set the budget of a printed continuation](one-hospital-set-the-continuations-budget.md)
+- [One patient decided whether other fractions were refused](one-id-decided-a-refusal-of-fractions.md)
 - [Status 429 on one site's links stopped all rounds](one-link-paused-a-device.md)
 - [One patient decided whether a site refused a job](one-patient-decided-a-refusal.md)
 - [One link's short key lifetime limited all links](one-short-key-lifetime.md)
@@ -294,6 +329,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A Flower client lost its state during a job](plugin-state-lost-during-a-job.md)
 - [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
 - [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)
+- [`predict` and `report --data` left out the images with another finding](predict-left-out-hard-negatives.md)
+- [`predict` and `report --data` refused a data set that the site trains on](predict-refused-further-findings.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
 - [A pretrained linear head was scaled down](pretrained-linear-head-was-scaled.md)
 - [The verdict was critical between rounds that were saved on schedule](preview-in-the-worst-case-field.md)
@@ -312,11 +349,13 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
 - [Queued jobs stayed queued beside free slots](queue-start-read-all-queued-models.md)
 - [A queued job that had run since the backup survived a recovery](queued-job-runs-again-after-recovery.md)
+- [The continuation of a queued job had the epsilon from before a lost update](queued-jobs-continuation-hid-lost-epsilon.md)
 - [A note that starts with a quoted word was refused](quoted-word-refused.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
-- [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
+- [With key devices, a site that keeps reconnecting never contributed](reconnecting-site.md)
 - [A hung record of draws blocked the whole key server](record-of-draws-blocks-key-server.md)
+- [`recover` did not warn of the feature statistic of a second backbone](recover-ignored-the-statistic-of-a-second-backbone.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [`padsum recover` returned to an earlier model than it had listed](recover-returned-to-an-unlisted-model.md)
@@ -345,12 +384,16 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The removal of one hospital let a queued job run again after a recovery](removed-hospital-lets-queued-job-run-again.md)
 - [A removed operator still read the dashboard](removed-operator-kept-the-dashboard.md)
 - [An old log passed after the participants of its lost rounds were removed](removed-participants-let-old-log-pass.md)
+- [One removed patient decided whether a job read new patients](removed-patient-decided-new-patients.md)
+- [After a repeated round, a report counted 12 of 16 hospitals with an AUC](repeat-lowered-the-measured-hospitals.md)
 - [A repeated statistic sent values that the site had withdrawn](repeat-sent-withdrawn-values.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
 - [A repeated growth ignored a corrected request](repeated-growth-ignored-a-request.md)
 - [Repeated key offers filled a slow line](repeated-key-offers.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
 - [Repeating an interrupted `job start` spent a second budget](repeated-start-spent-a-second-budget.md)
+- [A repeated `api.count_cases` or `api.evaluate_model` spent a second budget](repeated-study-call-spent-twice.md)
+- [A repeated study call gets a result from before the sites' new imports](repeated-study-misses-a-new-import.md)
 - [A replaced authority lost its passphrase](replacement-dropped-the-passphrase.md)
 - [A resumed hospital took a recorded reply as new pads](replayed-key-reply.md)
 - [A coordinator that lacked memory in replication exited](replica-exited-without-memory.md)
@@ -362,6 +405,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The report of a queued job ended in a traceback](report-of-a-queued-job.md)
 - [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
 - [Reports after a restore described models that were lost](reports-on-lost-models-after-restore.md)
+- [The hash in a key reply ignored the cluster version](request-digest-without-cluster-version.md)
 - [A full coordinator could not follow a prune if a checkpoint exceeded its reserve](reserve-smaller-than-a-checkpoint.md)
 - [A change of the number of coordinators left saved rounds on too few disks](resizing-left-rounds-on-too-few-disks.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
@@ -379,9 +423,14 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A restore did not rebuild the damaged checkpoint of a pause](restore-refused-a-damaged-pause-checkpoint.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
+- [`site sent` presented a restored record as complete](restored-record-looked-complete.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
+- [A holder that was resumed without its disk repeated a grant](resumed-holder-repeated-a-grant.md)
+- [A hospital that was resumed with its disk repeated a buffered pad](resumed-hospital-repeated-a-buffered-pad.md)
 - [A recovered job resumed without a privacy budget](resumed-job-without-budget.md)
+- [A resumed key server reveals key that its first run has sent](resumed-key-server-reuses-tls-nonces.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
+- [A retired coordinator's token still opened the dashboard](retired-coordinator-kept-the-dashboard.md)
 - [Retired coordinators were still listed, and crashed `replace-key`](retired-coordinators-stayed-members.md)
 - [A return from a spare bundle forgot the spare's uploads](return-from-spare-forgot-its-uploads.md)
 - [A reused statistic is not checked against the features (open)](reused-statistic-is-unchecked.md)
@@ -396,6 +445,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A roster change froze a server whose disk hung](roster-write-blocked-the-event-loop.md)
+- [A rotation kept a moved server from joining](rotation-blocked-the-join-of-a-moved-server.md)
+- [A rotation logged that a coordinator's bundle was in use](rotation-logged-a-bundle-in-use.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
 - [On devices, a round near a trunk's limit never opened](round-near-a-trunks-limit-never-opens.md)
 - [A route fault hid a failed etcd member from a rolling restart](route-fault-hides-etcd-fault.md)
@@ -411,11 +462,15 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
 - [A second upgrade stalled](second-upgrade-stalled.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
+- [Every segment repeated the costs of all ended jobs](segments-repeated-all-costs.md)
 - [The sensitive threshold flagged nearly every image, or missed tied positives](sensitive-threshold-flagged-everything.md)
 - [The sensitive threshold missed twice as many cases as stated](sensitive-threshold-missed-its-target.md)
+- [The copy of the sent record cost a site its last model, its next job, and its totals](sent-copy-harmed-the-site.md)
 - [Some valid settings could not be signed or sent](settings-that-no-message-holds.md)
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
 - [A restored device's short replay masked two updates](shifted-replay.md)
+- [The check of short rows refused ordinary tables, and a class `non_...` hid an inversion](short-row-check-refused-ordinary-tables.md)
+- [A row without one of its cells shifted the later values](short-row-shifted-its-values.md)
 - [A shrinking trusted files that no one had read](shrinking-trusted-unread-files.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
 - [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
@@ -429,8 +484,11 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A table of one finding gave false negatives](single-finding-table-gives-false-negatives.md)
 - [A site listed a finished job as stopped](site-called-a-finished-job-stopped.md)
 - [A site's commands took an earlier job than its current one](site-commands-took-earlier-job.md)
+- [A site's map made a finding positive that the job's data has as negative](site-map-made-a-negative-finding-positive.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [A site with late grants was suspended, and could stop a graph for good](slow-holder-without-grants.md)
+- [Hubs with a slow disk lost closed rounds while they stored the entry](slow-hubs-lost-rounds-while-storing-the-entry.md)
 - [One slow key server of four nearly stopped training](slow-key-server-readmitted.md)
 - [Key servers that all take over 6 s stop training](slow-key-server.md)
 - [A slow line counted as failed while its bytes arrived](slow-line-counted-as-failed.md)
@@ -444,6 +502,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
 - [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
+- [`="0012"` and `'0012` had a lifetime budget each](spreadsheet-syntax-gave-second-budget.md)
+- [After a sigmoid or tanh, the sensitive threshold flagged every image](squashed-scores-flagged-everything.md)
 - [An edited plug-in ran its cached bytecode](stale-plugin-bytecode.md)
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
@@ -453,20 +513,30 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A daemon that started during a site command exited](start-during-a-site-command.md)
 - [The import ignored what a file said about sex, age and view](stated-sex-age-and-view-ignored.md)
 - [After a restart, a waiting job gave up on a statistic that was about to be saved](statistic-of-an-unloaded-job.md)
+- [`statistics.json` named another job than the one that had released the statistic](statistic-record-named-a-concurrent-job.md)
 - [Hospitals logged an error at each `job stop`](stopped-job-logged-as-an-error.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
 - [A stray quote split a cell, and positives became negatives](stray-quote-split-a-cell.md)
 - [The status was healthy although stricter sites would refuse the round](stricter-policy-looked-healthy.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
+- [A study call got another call's result, or a second job after SIGKILL](study-call-got-an-old-result.md)
 - [A key server's crash stopped a waiting study](study-stopped-by-a-key-server-fault.md)
+- [A Flower server's run with synthetic replies overwrote checkpoints](synthetic-replies-reached-files.md)
 - [TensorBoard omitted the setting in which two runs differ](tensorboard-omitted-a-setting.md)
+- [Two simulations raced with a deposed leader](tests-raced-with-a-deposed-leader.md)
 - [Trackers held AUCs that the history calls unavailable](tracker-had-unavailable-aucs.md)
+- [A job whose hospitals were all training "lacked hospitals"](training-job-lacked-hospitals.md)
 - [One job's model or responses stopped all other jobs](transfer-delays-other-jobs.md)
 - [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
+- [A label map's translation of "normal" cost a site all negatives](translated-normal-lost-its-negatives.md)
 - [A trunk was shown as limiting while it delayed nothing](trunk-shown-as-limiting.md)
+- [A trunk that kept hospitals out of punctual rounds was not named](trunk-that-excludes-was-not-named.md)
+- [A busy trunk was named for hospitals whose links were dead](trunk-was-named-for-dead-links.md)
 - [Two federations each spent a site's lifetime budget, and ended each other's jobs](two-federations-exceeded-lifetime-budget.md)
+- [On devices, two jobs that each fit a trunk saved no round](two-jobs-on-a-trunk-saved-no-round.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
+- [A `fit` that returned its input spent the whole budget](unchanged-parameters-spent-the-budget.md)
 - [`job update` refused to sign or convert an unchanged job](unchanged-update-refused.md)
 - [Findings that are no label became negatives](unconfirmed-negatives.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
@@ -478,6 +548,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
 - [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
 - [An image whose finding was `pending` was a negative](unread-image-was-negative.md)
+- [Rounds waited for a damaged entry of costs, and the status gave no cause](unreadable-costs-had-no-cause-in-the-status.md)
 - [An entry whose commit was never recorded moved to `replaced/`](unrecorded-commit-was-replaced.md)
 - [New bundle directories were not synced](unsynced-bundle-directories.md)
 - [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
@@ -494,7 +565,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An upload that there was no memory for counted as its hospital's dropout](upload-without-memory-is-a-dropout.md)
 - [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
-- [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
+- [`verify` reported violations after a restore, and after a flipped bit](verify-false-violations.md)
 - [`verify` said "held" without the hospitals' records](verify-held-without-records.md)
 - [`padsum verify --merge` missed a key ID that servers on two machines had delivered](verify-missed-a-key-from-two-machines.md)
 - [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
@@ -504,3 +575,4 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A recovery started a queued job that had been lowered or cancelled](withdrawn-queued-job-runs-after-recovery.md)
 - [A lying leader could withhold a revocation](withheld-revocation.md)
 - [`predict` with several workers failed for an `hf:` model of 0.5.0](workers-refused-an-earlier-backbone.md)
+- [A recovery with wrong clocks repeated a round ID](wrong-clocks-repeated-a-round-id.md)
