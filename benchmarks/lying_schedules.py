@@ -73,7 +73,7 @@ class Observer:
         with patch.object(
             contributor,
             "compute_result",
-            lambda *arguments, hospital_count: LocalResult(self._get_cached_values(*arguments, hospital_count)),
+            lambda *arguments, hospital_count, **_: LocalResult(self._get_cached_values(*arguments, hospital_count)),
         ):
             if "training" in kinds:
                 self._forge_training_models()

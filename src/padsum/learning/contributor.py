@@ -95,6 +95,7 @@ class Contributor:
         self._last_contribution: Contribution | None = None
         self._contrasts: tuple[tuple[object, ...], LocalResult] | None = None
         self._prediction_error: Exception | None = None  # That of the last evaluation with a failure signal.
+        self._has_changed_parameters = False
         self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
@@ -151,6 +152,8 @@ class Contributor:
             site.plugins.check_release(plugin)
         if progress.has_vote_signal:
             self._prediction_error = result.error
+        if progress.kind == "training" and progress.job.has_opaque_plugin:
+            self._has_changed_parameters |= bool(result.values.any())
         contribution = Contribution(
             model.task.task_id,
             progress.training_count,
@@ -326,7 +329,9 @@ class Contributor:
     ) -> LocalResult:
         """If class contrasts read no parameter, all training rounds of a job share one computation."""
         cohort_size = self.site.count_cohort(model.job)
-        compute = partial(compute_result, hospital_count=cohort_size)
+        compute = partial(
+            compute_result, hospital_count=cohort_size, has_changed_parameters=self._has_changed_parameters
+        )
         row_masks = self._budget.get_row_masks(model.job_id)
 
         def compute_on_permitted_rows() -> LocalResult:

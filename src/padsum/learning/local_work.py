@@ -92,10 +92,12 @@ def compute_result(
     dataset: Dataset | None,
     trainer: Plugin | None,
     hospital_count: int = FULL_WEIGHT_HOSPITAL_COUNT,
+    has_changed_parameters: bool = False,
 ) -> LocalResult:
     """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head.
 
     A failure can depend on one patient, so with privacy it gives zeros, and is not raised.
+    `has_changed_parameters` says that an earlier round of the job has had a nonzero update here.
     """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
@@ -106,7 +108,7 @@ def compute_result(
         if model.progress.kind in FINAL_KINDS:
             return LocalResult(_compute_final_values(model, dataset, trainer, hospital_count))
         if model.progress.kind == "training" and not model.job.clips_patients:
-            return LocalResult(_compute_clipped_update(model, examples, cast(Trainer, trainer)))
+            return LocalResult(_compute_clipped_update(model, examples, cast(Trainer, trainer), has_changed_parameters))
         values = _sum_patients(model, examples, trainer, hospital_count) if len(examples) else _create_zeros(model)
         if model.progress.kind == "training" and failures.get_signal_length(model.job) and len(examples):
             return _build_module_result(model, values, examples, cast(GradientTrainer, trainer).get_failed_weight())
@@ -314,7 +316,9 @@ def _sum_module_values(
     return trainer.sum_gradients(model.parameters, inputs, examples.labels, weights, clip)
 
 
-def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Trainer) -> FloatArray:
+def _compute_clipped_update(
+    model: GlobalModel, examples: Examples, trainer: Trainer, has_changed_parameters: bool
+) -> FloatArray:
     """Return the plug-in's change of the parameters, clipped to `clip_norm` and divided by it."""
     parameters = np.asarray(trainer.train(model.parameters.copy(), examples, secrets.randbits(32)), np.float32)
     if parameters.shape != model.parameters.shape:
@@ -324,7 +328,10 @@ def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Tra
     if not math.isfinite(norm):
         raise NonFiniteUpdateError("the trainer returned NaN or infinite parameters")
     # A warm-up may start at a rate of 0, and a site without rows has nothing to learn from.
-    expects_change = model.progress.training_count and (len(examples) or not model.job.has_data)
+    # A plug-in that has changed the parameters before may have converged, or follow a schedule with a rate of 0.
+    expects_change = (
+        not has_changed_parameters and model.progress.training_count and (len(examples) or not model.job.has_data)
+    )
     if not norm and expects_change and model.job.privacy.enabled and model.progress.format_version >= 7:
         raise UnchangedParametersError("the trainer returned its input parameters unchanged")
     update *= np.float32(1 / max(norm, model.job.get_clip_norm()))

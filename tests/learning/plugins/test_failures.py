@@ -69,6 +69,19 @@ def test_fit_that_returns_its_input_at_all_hospitals_is_detected():
     assert progress.plugin_failures.is_detected and progress.round_count <= 9
 
 
+class ScheduledTrainer(ConstantTrainer):
+    """Its rate is 0 in the rounds 2 to 10."""
+
+    def start_round(self, round_number):
+        self.update = np.float32(0 if 2 <= round_number <= 10 else 0.1)
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+def test_rate_of_zero_after_a_change_pauses_no_job():
+    progress = run_until_detection(create_opaque_model(), [ScheduledTrainer(0)] * 40)
+    assert progress.is_finished and not progress.plugin_failures.is_detected
+
+
 @pytest.mark.parametrize(
     ("cluster_version", "round_count", "row_count", "is_failure"),
     [(2, 1, 20, True), (2, 0, 20, False), (2, 1, 0, False), (1, 1, 20, False)],
