@@ -1,5 +1,6 @@
 """Schedules outside of a strategy's `configure_train`, against what Flower's own loop sends."""
 
+import os
 import socket
 from contextlib import closing
 from dataclasses import replace
@@ -233,21 +234,34 @@ EARLY_STOP = """value = SIGN * metrics[NAME]
         best, count = (value, 0) if value < best - 1e-3 else (best, count + 1)
         if count == 3 or -value > 0.95:
             break"""
+LOSS_STOP = EARLY_STOP.replace("SIGN", "1").replace("NAME", "'train_loss'")
+ACCURACY_STOP = EARLY_STOP.replace("SIGN", "-1").replace("NAME", "'accuracy'")
 
 
 @pytest.mark.parametrize(
     ("setup", "statement"),
     [
-        ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "1").replace("NAME", "'train_loss'")),
-        ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "-1").replace("NAME", "'accuracy'")),
+        ("best, count = 1e9, 0", LOSS_STOP),
+        ("best, count = 1e9, 0", ACCURACY_STOP),
         ("best, count = 1e9, 0", EARLY_STOP.replace("SIGN", "-1").replace("NAME", "'val_AUC'")),
+        ("best, count = 1e9, 0", LOSS_STOP.replace("- 1e-3", "* 0.99").replace("-value > 0.95", "value < 0.01")),
+        ("best, count = 1e9, 0", LOSS_STOP.replace("1e-3", "0.1")),
+        ("best, count = 1e9, 0", ACCURACY_STOP.replace("1e-3", "0.015")),
         ("pass", "if len(replies) < 10:\n            continue"),
         ("import queue; events = queue.Queue(2)", "events.put(number); events.join()"),
         ("import multiprocessing; events = multiprocessing.Queue(2)", "events.put(number)"),
         ("from safetensors.numpy import save_file", "save_file({'a': np.ones(1)}, 'model.safetensors')"),
+        ("pass", "np.savetxt('history.csv', [number])"),
+        ("import tarfile", "tarfile.open('model.tar', 'w').close(); tarfile.open('model.tgz', 'w|gz').close()"),
+        ("import os, tempfile", "os.replace(tempfile.mkstemp(dir='.')[1], 'best')"),
+        ("import os, tempfile", "os.replace(tempfile.NamedTemporaryFile(dir='.', delete=False).name, 'best')"),
     ],
-    ids=["loss", "accuracy", "other score", "minimum of replies", "queue", "process queue", "safetensors"],
-)
+    ids=[
+        "loss", "accuracy", "other score", "relative gain", "large gain", "large gain of accuracy",
+        "minimum of replies", "queue", "process queue", "safetensors", "savetxt", "archive", "mkstemp",
+        "temporary file",
+    ],
+)  # fmt: skip
 def test_whole_schedule_is_found(tmp_path, monkeypatch, caplog, setup, statement):
     monkeypatch.chdir(tmp_path)
     assert count_rates(start_job(tmp_path, build_long_server(setup, statement), rounds=30)) == 30
@@ -262,6 +276,28 @@ def test_schedule_is_found_if_the_server_connects_to_a_tracker_in_each_round(tmp
         )
     with mark_known_issue():
         assert count_rates(job) == 30
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="no synthetic run meets the server's condition")
+@pytest.mark.parametrize(
+    "statement",
+    [LOSS_STOP.replace("best - 1e-3", "best * 0.7"), "if len(replies) < 30:\n            continue"],
+    ids=["early stop", "minimum of replies"],
+)
+def test_schedule_is_found_or_reported_if_no_synthetic_run_meets_a_condition(tmp_path, caplog, statement):
+    job = start_job(tmp_path, build_long_server("best, count = 1e9, 0", statement), rounds=30)
+    with mark_known_issue():
+        assert count_rates(job) == 30 or caplog.records
+
+
+def test_synthetic_replies_remove_no_extended_attribute(tmp_path):
+    (path := tmp_path / "best").touch()
+    try:
+        os.setxattr(path, "user.origin", b"earlier")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    start_job(tmp_path, build_long_server("import os", f"os.removexattr({str(path)!r}, 'user.origin')"))
+    assert os.getxattr(path, "user.origin") == b"earlier"
 
 
 def test_synthetic_replies_reach_no_file_or_tracker_through_native_code(tmp_path):

@@ -29,8 +29,8 @@ _METRIC_NAMES: Final = ("loss", "train_loss", "eval_loss", "accuracy")
 _SCORE_WORDS: Final = ("acc", "auc", "auroc", "auprc", "dice", "f1", "iou", "precision", "recall", "score")
 _ARRAY_RECORD_WORDS: Final = ("array", "model", "param", "weight")
 
-_Trend: TypeAlias = Literal["improving", "falling", "rising"]
-_TRENDS: Final[tuple[_Trend, ...]] = ("improving", "improving", "falling", "rising")
+_Trend: TypeAlias = Literal["improving", "steep", "falling", "rising"]
+_TRENDS: Final[tuple[_Trend, ...]] = ("improving", "improving", "steep", "falling", "rising")
 
 
 class SentRound(msgspec.Struct, frozen=True):
@@ -47,10 +47,11 @@ class Probe:
 
 
 class ProbingGrid(RecordingGrid):
-    """The first train message ends the ServerApp as usual, but only after it has gone on in four forks.
+    """The first train message ends the ServerApp as usual, but only after it has gone on in five forks.
 
     In the first two `probes`, losses fall and scores rise steadily, so that no early stopping applies. In the third,
-    all metrics fall to a plateau. In the fourth, they rise, and the arrays change.
+    they do so faster, for a server that demands larger gains. In the fourth, all metrics fall to a plateau. In the
+    fifth, they rise, and the arrays change.
     """
 
     def __init__(self) -> None:
@@ -133,11 +134,12 @@ class ProbingGrid(RecordingGrid):
             setattr(MetricRecord, name, method)
 
     def _compute_metric(self, name: str) -> float:
-        if self._trend != "improving":
+        if self._trend in ("falling", "rising"):
             return 0.6 * self._round_count if self._trend == "rising" else 0.5 / self._round_count**3
+        is_steep = self._trend == "steep"
         if any(word in name.lower() for word in _SCORE_WORDS):
-            return 0.05 + 0.004 * self._round_count
-        return 1 + 0.02 * (_MAX_ROUND_COUNT - self._round_count)
+            return 0.05 + (0.012 if is_steep else 0.004) * self._round_count
+        return 40 * 0.97**self._round_count if is_steep else 1 + 0.02 * (_MAX_ROUND_COUNT - self._round_count)
 
     def _record_round(self, message: Message) -> None:
         if self._round_count == _MAX_ROUND_COUNT:

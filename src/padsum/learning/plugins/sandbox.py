@@ -13,6 +13,7 @@ import platform
 import queue
 import struct
 import sys
+import tarfile
 import tempfile
 from collections.abc import Callable
 from contextlib import suppress
@@ -27,9 +28,8 @@ class _SystemCalls(NamedTuple):
     architecture: int
     flag_indices: dict[int, int]  # For open and openat: the index of the argument with the flags.
     denied: tuple[int, ...]  # socket, execve, execveat, io_uring_setup, openat2 and creat.
-    ignored: tuple[
-        int, ...
-    ]  # All forms of mkdir, mknod, link, unlink, rename, truncate, chmod, chown, utime, setxattr.
+    # The forms of mkdir, mknod, link, unlink, rename, truncate, chmod, chown, utime, setxattr and removexattr.
+    ignored: tuple[int, ...]
 
 
 _SYSTEM_CALLS: Final = {
@@ -37,11 +37,14 @@ _SYSTEM_CALLS: Final = {
         0xC000003E,
         {2: 1, 257: 2},
         (41, 59, 322, 425, 437, 85),
-        (76, 82, 83, 84, 86, 87, 88, *range(90, 95), 132, 133, 188, 189, 190, 235, *range(258, 262), *range(263, 267),
-         268, 280, 316, 452),
+        (76, 82, 83, 84, 86, 87, 88, *range(90, 95), 132, 133, 188, 189, 190, 197, 198, 199, 235, *range(258, 262),
+         *range(263, 267), 268, 280, 316, 452),
     ),
     "aarch64": _SystemCalls(
-        0xC00000B7, {56: 2}, (198, 221, 281, 425, 437), (5, 6, 7, *range(33, 39), 45, *range(52, 56), 88, 276, 452)
+        0xC00000B7,
+        {56: 2},
+        (198, 221, 281, 425, 437),
+        (5, 6, 7, 14, 15, 16, *range(33, 39), 45, *range(52, 56), 88, 276, 452),
     ),
 }  # fmt: skip
 # From linux/prctl.h, linux/seccomp.h, linux/bpf_common.h and asm-generic/mman-common.h.
@@ -51,7 +54,13 @@ _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16
 _ALLOW, _SUCCEED, _DENY = 0x7FFF0000, 0x50000, 0x50000 | errno.EACCES
 _MAP_FIXED: Final = 0x10
 # These bypass Python's `open`, and would fail.
-_NATIVE_WRITERS: Final = {"torch": "save", "safetensors.numpy": "serialize_file", "safetensors.torch": "serialize_file"}
+_NATIVE_WRITERS: Final = {
+    "numpy": "savetxt",
+    "torch": "save",
+    "safetensors.numpy": "serialize_file",
+    "safetensors.torch": "serialize_file",
+}
+_WRITE_FLAGS: Final = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
 
 def discard_output(kept_descriptor: int) -> None:
@@ -67,13 +76,19 @@ def discard_output(kept_descriptor: int) -> None:
         with suppress(OSError):
             if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                 os.dup2(null_descriptor, descriptor)
-    open_file = io.open
+    open_file, open_descriptor = io.open, os.open
 
     def open_without_effect(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-        is_written = not isinstance(file, int) and set(mode) & set("wax+")
+        is_written = not isinstance(file, int) and set(mode) & set("wax+") and not options.get("opener")
         return open_file(os.memfd_create("discarded") if is_written else file, mode, *arguments, **options)
 
-    builtins.open = io.open = open_without_effect
+    def open_descriptor_without_effect(path: Any, flags: int, *arguments: Any, **options: Any) -> int:
+        if flags & _WRITE_FLAGS:
+            return os.memfd_create("discarded")
+        return open_descriptor(path, flags, *arguments, **options)
+
+    builtins.open = io.open = vars(tarfile)["bltn_open"] = open_without_effect
+    os.open = open_descriptor_without_effect
     for module_name, function_name in _NATIVE_WRITERS.items():
         if module := sys.modules.get(module_name):
             setattr(module, function_name, _ignore_call)
@@ -126,7 +141,7 @@ def _install_filter() -> None:
         program += [
             (_JUMP_IF_EQUAL, 0, 4, number),
             (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * index),
-            (_JUMP_IF_SET, 0, 1, os.O_ACCMODE | os.O_CREAT | os.O_TRUNC),
+            (_JUMP_IF_SET, 0, 1, _WRITE_FLAGS),
             (_RETURN, 0, 0, _DENY),
             (_RETURN, 0, 0, _ALLOW),
         ]
