@@ -89,6 +89,18 @@ def test_id_in_a_spreadsheets_text_syntax_bears_the_costs_of_its_hash_in_release
     assert 0x41112F18D7297D56 in patients.hashes[0].tolist() and 0x4FEE07BB4319E533 in patients.hashes[1].tolist()
 
 
+@pytest.mark.parametrize("plain_id", ["12", "12a"])
+def test_patient_with_several_text_syntaxes_bears_the_costs_of_each(tmp_path, bundle, plain_id):
+    spellings = [f"'00{plain_id}", f'="00{plain_id}"', f"'0{plain_id}"]
+    np.savez(source := tmp_path / "export.npz", embeddings=np.eye(3, 8), labels=[0, 0, 1], patient_ids=spellings)
+    options = {"validation_fraction": 0, "test_fraction": 0, "stable_patient_ids": bundle}
+    examples = api.import_data(source, tmp_path / "dataset", backbone=BACKBONE, **options).dataset.train
+    secret = PatientSecret(base64.b64decode(json.loads((bundle / SECRET_FILE_NAME).read_text())["secret"]))
+    hashes = {examples.patient_hashes[0].item(), *examples.patient_aliases[0].tolist()}
+    # 0.5.0 has hashed each whole cell.
+    assert hashes.issuperset(map(secret._hash_spelling, [*spellings, plain_id]))
+
+
 def test_hashes_are_those_that_release_0_5_0_has_stored():
     patients = PatientSecret(bytes(32)).hash_patients(["0000001a", "1a", "7"], None)
     padded_hash, plain_hash, numeric_hash = 0xDB85225D340E3FF3, 0xD34E2915BF891315, 0xD8B5AE69306EB4A5

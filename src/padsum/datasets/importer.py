@@ -119,7 +119,9 @@ def import_dataset(
             raise DataError("\n  ".join([f"{source_path} has no usable example", *report.notes]))
         secret_id = patient_secret.secret_id if patient_secret else ""
         earlier = load_earlier_import(output_directory, secret_id, report.notes)
-        patients = patient_secret.hash_patients(report.patient_ids, earlier) if patient_secret else None
+        patients = None
+        if patient_secret:
+            patients = patient_secret.hash_patients(report.patient_ids, earlier, report.wrapped_spellings)
         attribute_names = list_known_attributes(report.attributes)
 
         def read_examples(rows: NDArray[np.intp]) -> Examples:

@@ -1,7 +1,7 @@
 """Keyed hashes of patient IDs, by which a site recognizes a patient in all of its imports."""
 
 import hashlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -68,14 +68,20 @@ class PatientSecret:
     def secret_id(self) -> str:
         return hashlib.blake2b(key=self.value, digest_size=_HASH_BYTES, person=b"secret ID").hexdigest()
 
-    def hash_patients(self, patient_ids: Sequence[str], earlier: EarlierImport | None) -> HashedPatients:
+    def hash_patients(
+        self,
+        patient_ids: Sequence[str],
+        earlier: EarlierImport | None,
+        wrapped_spellings: Mapping[str, Collection[str]] | None = None,
+    ) -> HashedPatients:
         """A patient keeps the hash that they have in the `earlier` import, whatever their leading zeros are now."""
         indices = {patient_id: index for index, patient_id in enumerate(dict.fromkeys(patient_ids))}
         earlier_hashes = {value for _, value in earlier.pairs} if earlier else set()
         hashes = np.zeros((len(indices), 1 + ALIAS_COUNT), np.uint64)
         for patient_id, index in indices.items():
             # 0.5.0 has also hashed a spreadsheet's text syntax with the ID.
-            own_spellings = unwrap_text_cell(patient_id), patient_id
+            other_spellings = sorted((wrapped_spellings or {}).get(patient_id, ()))
+            own_spellings = unwrap_text_cell(patient_id), patient_id, *other_spellings
             spellings = [*dict.fromkeys([*own_spellings, *list_padded_spellings(patient_id, ALIAS_COUNT)])]
             values = list(map(self._hash_spelling, spellings[: 1 + ALIAS_COUNT]))
             values.sort(key=lambda value: value not in earlier_hashes)

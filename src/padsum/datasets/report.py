@@ -53,6 +53,8 @@ class SourceReport:
     has_canonical_splits: bool
     # One result of `canonicalize_spelling` for all rows of a patient, or "" without an ID. It is never stored.
     patient_ids: list[str] = field(repr=False)
+    # By a value of `patient_ids`, all of that patient's spellings in a spreadsheet's text syntax.
+    wrapped_spellings: dict[str, set[str]] = field(repr=False)
 
 
 def build_report(
@@ -62,6 +64,7 @@ def build_report(
     digests = bytearray()
     patient_digests: list[tuple[bytes, bytes]] = []  # From the tables, and from the file.
     spellings = {b"": ""}  # By canonical key.
+    wrapped_spellings: dict[bytes, set[str]] = {}  # By canonical key.
     is_usable = np.zeros(item_count, bool)
     problems, notes = list(source.problems), list(source.notes)
     embedded_count = 0
@@ -81,9 +84,11 @@ def build_report(
             patient_digests.append(item_patients)
             patient_id, digest = item_ids[not item_patients[0]], item_patients[0] or item_patients[1]
             key, spelling = digest[DIGEST_SIZE // 2 :], canonicalize_spelling(patient_id)
+            spellings.setdefault(key, spelling)
             # The plain spelling follows from a wrapped one, whose hash of 0.5.0 would otherwise be lost.
-            if key not in spellings or (key and unwrap_text_cell(spelling) != spelling):
+            if key and unwrap_text_cell(spelling) != spelling:
                 spellings[key] = spelling
+                wrapped_spellings.setdefault(key, set()).add(spelling)
             embedded_count += result.features is not None
 
     indices = np.flatnonzero(is_usable)
@@ -136,6 +141,7 @@ def build_report(
         notes=notes,
         has_canonical_splits=np.array_equal(splits, canonical_splits),
         patient_ids=list(compress(patient_ids, is_kept)),
+        wrapped_spellings={spellings[key]: values for key, values in wrapped_spellings.items()},
     )
 
 
