@@ -9,6 +9,7 @@ import pytest
 from padsum import api
 from padsum.datasets.dataset import DataError, get_job_fields, load_dataset
 from padsum.datasets.earlier_imports import confirm_negatives
+from padsum.datasets.label_alignment import align_labels
 from padsum.datasets.label_table import open_label_table
 from padsum.datasets.labels import read_labels
 from padsum.datasets.source import SourceOptions
@@ -242,6 +243,13 @@ def test_job_of_an_earlier_release_goes_on_after_the_import_of_the_upgrade(tmp_p
 def test_table_of_a_finding_and_its_negation_needs_no_option(tmp_path):
     dataset = import_site(tmp_path, ["pneumonia", "no pneumonia"], label_names=())
     build_contributor(dataset=dataset).check_job(create_model(api.build_job(**get_job_fields(dataset))))
+
+
+@pytest.mark.parametrize(("last_cell", "last_values"), [("pneumonia", [0, 1]), ("no pneumonia", [1, 0])])
+def test_normal_image_is_no_negative_for_the_negation_of_a_finding(tmp_path, last_cell, last_values):
+    options = {"label_names": (), "validation_fraction": 0, "test_fraction": 0}
+    dataset = import_site(tmp_path, ["pneumonia", "normal", last_cell], **options)
+    assert align_labels(dataset, ["no_pneumonia", "pneumonia"]).train.labels.tolist() == [[0, 1], [-1, 0], last_values]
 
 
 @pytest.mark.parametrize(("absent", "has_warning"), [(None, True), ("negative", False)])

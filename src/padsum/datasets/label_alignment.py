@@ -11,7 +11,7 @@ import numpy as np
 
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
 from padsum.datasets.label_layouts import NO_FINDING_NAMES
-from padsum.datasets.names import get_name_key, is_negation
+from padsum.datasets.names import get_name_key, is_negation, list_negation_keys
 from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels
 
 
@@ -21,9 +21,11 @@ def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives. Only a
     negation, such as "no_mass", leaves that of its label.
     """
-    if not has_labels_from_records(dataset.selection) or tuple(label_names) == dataset.label_names:
+    if not has_labels_from_records(dataset.selection):
         return dataset
-    return _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
+    if tuple(label_names) != dataset.label_names:
+        dataset = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
+    return _drop_contradicted_negatives(dataset)
 
 
 def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
@@ -61,6 +63,25 @@ def _select_labels(
 
     train, validation, test = map(align_split, dataset.splits.values())
     return replace(dataset, label_names=tuple(label_names), train=train, validation=validation, test=test)
+
+
+def _drop_contradicted_negatives(dataset: Dataset) -> Dataset:
+    """A row that is negative for "mass", such as a normal image, is no negative for a label "no_mass"."""
+    indices = {get_name_key(name): index for index, name in enumerate(dataset.label_names)}
+    pairs = [
+        (index, indices[key]) for name, index in indices.items() for key in list_negation_keys(name) if key in indices
+    ]
+    if not pairs:
+        return dataset
+
+    def drop_in_split(examples: Examples) -> Examples:
+        labels = np.array(examples.labels)
+        for index, negation_index in pairs:
+            labels[(labels[:, index] == 0) & (labels[:, negation_index] == 0), negation_index] = MISSING_LABEL
+        return replace(examples, labels=labels)
+
+    train, validation, test = map(drop_in_split, dataset.splits.values())
+    return replace(dataset, train=train, validation=validation, test=test)
 
 
 def find_label_indices(dataset: Dataset, label_names: Sequence[str]) -> list[int]:

@@ -31,9 +31,13 @@ def contains_name(text: str, name: str) -> bool:
     return f"_{normalize_name(name)}_" in f"_{normalize_name(text)}_"
 
 
-def is_negation(text: str, name: str) -> bool:
+def list_negation_keys(name: str) -> list[str]:
     key = get_name_key(name)
-    return get_name_key(text) in (prefix + key for prefix in _NEGATION_PREFIXES)
+    return [prefix + key for prefix in _NEGATION_PREFIXES]
+
+
+def is_negation(text: str, name: str) -> bool:
+    return get_name_key(text) in list_negation_keys(name)
 
 
 def find_related_names(name: str, other_names: Iterable[str], includes_parents: bool = False) -> set[str]:
