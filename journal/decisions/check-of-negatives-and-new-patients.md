@@ -51,7 +51,8 @@ The first two gave the same arrays and manifest, D, and so did the last two, D',
 2. D may be D' without one patient. So the site must join with D too, and with the same values in those rows.
 3. D may be a table of one column. Those negatives are then wrong.
 
-So a site refuses ordinary data sets, reports wrong negatives, or lets that patient decide. A count is the same case. `test_import_of_release_0_5_0_needs_exactly_the_labels_of_the_job` replaces the expected failure.
+So a site refuses ordinary data sets, reports wrong negatives, or lets that patient decide. A count is the same case. `test_import_of_release_0_5_0_needs_each_label_of_the_job` replaces that expected failure.
+The proof [does not cover](check-of-patient-ids-and-splits.md#the-proof-about-imports-of-050) a job without that patient's label, whose expected failure is back.
 
 ## A finding that only one site's map makes positive
 

@@ -116,23 +116,38 @@ def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contri
     contributor.check_job(model.update_job(sign_update(model.progress, model.job, renewed)))
 
 
-@pytest.mark.parametrize(("site_label_count", "job_label_count"), [(2, 1), (1, 2)])
-def test_import_of_release_0_5_0_needs_exactly_the_labels_of_the_job(site_label_count, job_label_count):
+def test_import_of_release_0_5_0_needs_each_label_of_the_job():
     """It may be a table of columns. See journal/decisions/check-of-negatives-and-new-patients.md."""
-    dataset = build_dataset(20, label_count=site_label_count)
+    dataset = build_dataset(20, label_count=1)
     contributor = build_contributor(
         dataset=dataclasses.replace(dataset, selection=Selection(), importer_version="0.5.0")
     )
-    contributor.check_job(create_model(build_job(site_label_count)))
+    contributor.check_job(create_model(build_job(1)))
     with pytest.raises(JobRefusedError, match="differs from this hospital's labels; import"):
-        contributor.check_job(create_model(build_job(job_label_count)))
+        contributor.check_job(create_model(build_job(2)))
 
 
-@pytest.mark.parametrize(("site_label_count", "job_label_count"), [(2, 1), (1, 2)])
-def test_finding_of_one_patient_decides_no_refusal_of_a_training_job(site_label_count, job_label_count):
+@pytest.mark.parametrize(
+    ("unlisted_sources", "site_label_count", "job_label_count"),
+    [
+        (UnlistedSources(others="labels", assessed_labels="all"), 2, 1),
+        (UnlistedSources(others="labels", assessed_labels="all"), 1, 2),
+        pytest.param(
+            None,
+            2,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=JobRefusedError, reason="An import of 0.5.0 with a further label is refused"
+            ),
+        ),
+    ],
+)
+def test_finding_of_one_patient_decides_no_refusal_of_a_training_job(
+    unlisted_sources, site_label_count, job_label_count
+):
     dataset = dataclasses.replace(
         build_dataset(20, label_count=site_label_count),
-        selection=Selection(unlisted_sources=UnlistedSources(others="labels", assessed_labels="all")),
+        selection=Selection(unlisted_sources=unlisted_sources),
         importer_version="0.5.0",
     )
     contributor, model = build_contributor(dataset=dataset), create_model(build_job(job_label_count))
