@@ -122,6 +122,7 @@ class OperatorService:
         self._count_hospitals = count_hospitals
         self._roster_known_at = get_monotonic_time() + ROSTER_OFFER_TIMEOUT_S
         self._job_control: JobControl | None = None
+        self._read_task: asyncio.Task[None] | None = None
 
     def get_job_control(self, term: LeaderTerm) -> JobControl:
         if self._job_control is None or self._job_control.term is not term:
@@ -218,12 +219,19 @@ class OperatorService:
         await serve_requests(connection, OperatorRequest, lambda request: report_defects(handle_authorized(request)))
 
     async def get_status(self, include_links: bool, job_id: str | None = None) -> FederationStatus:
-        with contextlib.suppress(ReplicationError, TimeoutError):
+        # A cancelled read would start anew at each status, and never end on a slow disk.
+        if self._read_task is None or self._read_task.done():
+            self._read_task = asyncio.create_task(self._read_recent_rounds())
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(STATUS_READ_TIMEOUT_S):
-                await self.status_builder.recent_rounds.read_new_entries()
+                await asyncio.shield(self._read_task)
         if (term := await self._find_confirmed_term()) and await replay_earlier_rounds(term.leader, self.archive):
             term = await self._find_confirmed_term()
         return self.status_builder.build_status(term, include_links, job_id)
+
+    async def _read_recent_rounds(self) -> None:
+        with contextlib.suppress(ReplicationError):
+            await self.status_builder.recent_rounds.read_new_entries()
 
     async def _find_confirmed_term(self) -> LeaderTerm | None:
         """A deposed leader must not present its outdated figures as the leader's."""
