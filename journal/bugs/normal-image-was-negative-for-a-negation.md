@@ -7,6 +7,6 @@ and its normal images were negative for both.
 
 **Fix.** If a data set's labels come from its records, a row that is negative for a finding and its negation has no value for the negation. That follows from the row alone. A refusal would have depended on one patient's `normal`.
 
-**Not changed.** A count of `no_pneumonia`, a job with only that label, and an import with `--label` still count a normal image as negative for it.
+**Open, with an expected failure.** A count of `no_pneumonia`, a job with only that label, and an import with `--label` still count a normal image as negative for it.
 
 **Test.** `test_normal_image_is_no_negative_for_the_negation_of_a_finding`.
