@@ -11,7 +11,7 @@ from padsum.clock import get_monotonic_time
 from padsum.hospital.daemon import run_hospital
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.jobs import HospitalJobs
-from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
+from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, SentTotals, append_record, build_gap_record, iterate_records
 from padsum.hospital.site import Site
 from padsum.operations.site import change_settings
 from padsum.protocol.hospital.effects import Send, VoidPads
@@ -187,3 +187,12 @@ async def test_shutdown_copies_the_sent_record_after_the_bundles_own_files(peer,
     peer.daemon.cancel()
     await asyncio.wait([peer.daemon])
     assert calls[-3:] == ["status", "ledger", "copy"]
+
+
+async def test_shutdown_completes_the_copy_of_the_sent_record(config, peer, monkeypatch, tmp_path):
+    path = tmp_path / "ledgers" / "copy.sent"
+    monkeypatch.setattr("padsum.hospital.sent_copies.list_copy_paths", lambda _: [path])
+    append_record(config.data_directory, build_gap_record(SentTotals(), 1.0))
+    peer.daemon.cancel()
+    await asyncio.wait([peer.daemon])
+    assert path.read_bytes() == (config.data_directory / SENT_LOG_FILE_NAME).read_bytes()
