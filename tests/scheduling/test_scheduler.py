@@ -7,7 +7,9 @@ from padsum.masking.layout import Layout, compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
 from padsum.scheduling.availability import HospitalState
+from padsum.scheduling.capacity import SharedCapacity
 from padsum.scheduling.decisions import Overlap, RoundResult, Wait, WaitCause
+from padsum.scheduling.network import list_pads
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.stock import LinkStock, StockTable
@@ -312,6 +314,43 @@ def test_shortage_is_known_between_paced_rounds():
     assert scheduler.expected_shortage.reason.startswith("key shortage: 780 of 780 links")
     assert scheduler.get_network(HOSPITAL_IDS, 10).rates.shape == (40, 40)
     assert scheduler.get_network([], 10).rates.size == 0
+
+
+def test_expected_shortage_ends_once_the_due_round_awaits_links_that_generate_key():
+    scheduler = create_scheduler(interval_s=180)
+    run_round(scheduler, 0)
+    report_stock(scheduler, 0, now=179, rate=0)
+    plan_layout(scheduler, 179)
+    assert scheduler.expected_shortage.is_endless
+
+    report_stock(scheduler, 0, now=180)
+    assert plan_layout(scheduler, 180).cause is WaitCause.KEY
+    assert scheduler.expected_shortage is None
+
+
+@pytest.mark.parametrize("live_ids", [HOSPITAL_IDS, set(HOSPITAL_IDS) - {7}])
+def test_graph_round_needs_a_groups_buffers_in_only_one_direction(live_ids):
+    """Both directions would take twice the round's key. A hospital's absence changes no other link's direction."""
+
+    def report_buffers(links, now):
+        for hospital_id in HOSPITAL_IDS:
+            peer_ids = range(hospital_id + 1, 40)
+            outgoing = np.array([1e6 * ((hospital_id, key) in links) for key in peer_ids])
+            incoming = np.array([1e6 * ((key, hospital_id) in links) for key in peer_ids])
+            stock = LinkStock(outgoing + incoming, np.full(len(peer_ids), 1e4), outgoing_bytes=outgoing)
+            table.record_report(hospital_id, peer_ids, stock, now, 3.0, 0)
+
+    table = StockTable(SharedCapacity(site_bytes_per_s=10**6))
+    scheduler = Scheduler(create_policy(40), RoundSettings(interval_s=0, scheme="graph"), table)
+    scheduler.availability.set_members(HOSPITAL_IDS, 0)
+    report_buffers(set(), 0)
+    assert plan_layout(scheduler, 0).cause is WaitCause.KEY
+    links = {(key, peer_id) for key in HOSPITAL_IDS for peer_id in table.groups.get_link_demands(key)}
+    assert len(links) == 780
+
+    report_buffers(links, 10)
+    layout = plan_layout(scheduler, 10, live_ids)
+    assert layout.member_ids == set(live_ids) and set(zip(*list_pads(layout), strict=True)) <= links
 
 
 def test_wait_for_absent_hospitals_does_not_grow_while_others_drop_out():

@@ -58,14 +58,17 @@ class GraphPlanner:
                 proposal = replace(proposal, layout=None, awaited_layout=layout)
         member_ids = tuple(network.hospital_ids.tolist())
         group_demands = network.group_index.map_to_names(group_bytes)
-        return replace(
-            proposal, link_demand=LinkDemand(frozenset(member_ids), member_ids, proposal.link_bytes, group_demands)
-        )
+        # Buffers in both directions would take twice `group_bytes`.
+        skip_masks = ~_orient_links(network.hospital_ids) if len(group_bytes) else ()
+        skipped_ids = {member_ids[row]: frozenset(network.get_ids(mask)) for row, mask in enumerate(skip_masks)}
+        link_demand = LinkDemand(frozenset(member_ids), member_ids, proposal.link_bytes, group_demands, skipped_ids)
+        return replace(proposal, link_demand=link_demand)
 
     def _propose_on_links(self, network: Network, sizer: PadSizer) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))
+        is_sender = _orient_links(network.hospital_ids)[:, : network.hub_count]
 
         def convert_to_pads(link_bytes: Floats) -> Floats:
             """Return the square matrix between the ready hospitals."""
@@ -73,7 +76,7 @@ class GraphPlanner:
             return np.maximum(square, square.T) / pad_bytes
 
         def project_pads(duration_s: float) -> Floats:
-            return convert_to_pads(network.get_undirected_bytes(network.project_stock(duration_s)))
+            return convert_to_pads(network.get_directed_bytes(network.project_stock(duration_s), is_sender))
 
         supply = convert_to_pads(network.supply / (1 + network.is_split))
         is_complete = not 0 < self._degree < len(ready) - 1
@@ -198,10 +201,18 @@ def _peel_graph(edges: Mask, members: Indexes, min_degree: int | None) -> Indexe
     return np.compress(np.isfinite(degrees), members)
 
 
+def _orient_links(hospital_ids: Indexes) -> Mask:
+    """Return whether the row's hospital draws the pad of its link to the column's. Each draws about half of its pads.
+
+    The direction depends only on the parity of the two IDs, so that its buffer serves a round of any members.
+    """
+    row_ids = hospital_ids[:, None]
+    is_sender: Mask = (row_ids < hospital_ids) == ((row_ids + hospital_ids) % 2 == 0)
+    return is_sender
+
+
 def _build_layout(hospital_ids: Indexes, edges: Mask) -> Layout:
-    """Orient the edges by the parity of their ends, so that every hospital draws about half of its pads."""
-    rows, columns = np.indices(edges.shape)
-    is_sender = edges & ((rows < columns) == ((rows + columns) % 2 == 0))
+    is_sender = edges & _orient_links(hospital_ids)
     member_ids = tuple(hospital_ids.tolist())
     recipients = {i: tuple(hospital_ids[row].tolist()) for i, row in zip(member_ids, is_sender, strict=True)}
     return Layout("graph", member_ids, member_ids, recipients=recipients)
