@@ -1,5 +1,6 @@
 """A job that `padsum job start` accepts can run its rounds."""
 
+import contextlib
 import dataclasses
 import re
 
@@ -14,6 +15,7 @@ from padsum.learning.encoding import STATISTIC_LENGTH
 from padsum.learning.job import create_vector_job
 from padsum.learning.model import create_model
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_job
 from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term
 
@@ -86,3 +88,16 @@ def test_job_that_dead_links_leave_no_round_is_not_said_to_fit(dead_count, has_w
     capacity = create_capacity(HOSPITAL_COUNT, scheme="graph", is_dead=is_dead)
     warning = capacity.check_fit(create_cohort_job(1000, range(POLICY.min_participants + 1)), 60, [])[1]
     assert f"{dead_count} generate no key" in warning if has_warning else warning is None
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a device's first rate estimate is only a lower bound")
+def test_first_rate_estimates_of_a_few_links_refuse_no_job():
+    """Links of 40,000 B/s report 350 B/s in the second in which they start, and the others count with that rate."""
+    job, warning = create_vector_job(1_000_000), None
+    is_dead = ~np.eye(HOSPITAL_COUNT, dtype=bool)
+    is_dead[0] = is_dead[:, 0] = False
+    assert create_capacity(HOSPITAL_COUNT, rate=40_000.0, scheme="graph").check_job(job, 0)
+    with contextlib.suppress(ConfigError):
+        _, warning = create_capacity(HOSPITAL_COUNT, rate=350.0, scheme="graph", is_dead=is_dead).check_fit(job, 0, [])
+    with mark_known_issue():
+        assert warning
