@@ -4,9 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.operations.jobs import start_job
-from tests.learning.plugins.test_flower_schedule import CLIENT, SERVERS, write_project
 from tests.operations.test_initial_model_privacy import client  # noqa: F401
 from tests.support.learning import NO_PRIVACY, build_job
+
+pytest.importorskip("flwr.serverapp.strategy")
+
+from tests.learning.plugins.test_flower_schedule import CLIENT, SERVERS, write_project
 
 
 @pytest.mark.parametrize("cluster_version", [1, 2])
