@@ -26,6 +26,7 @@ class KeyAdmission:
     ) -> None:
         self.guard = guard
         self.can_record_ids = True
+        self.record_failed_at = -math.inf
         self._device = device
         self._peers = peers
         self._problems = problems
@@ -95,7 +96,7 @@ class KeyAdmission:
             are_new = await self._seen_ids.admit_keys(peer.peer_id, key_ids, peer.is_busy(get_monotonic_time()))
         except (OSError, SeenKeyIdsFullError) as error:
             self._problems.report_problem(KeyProblemCause.STORAGE, getattr(error, "strerror", None) or str(error))
-            self.can_record_ids = False
+            self.can_record_ids, self.record_failed_at = False, get_monotonic_time()
             return False
         self.can_record_ids = True
         self._problems.clear_problem(KeyProblemCause.STORAGE)

@@ -55,11 +55,12 @@ class CallTurns:
     def is_needed(self, peer_id: int, now: float) -> bool:
         return now < max(self._required_until, self._peer_required_until.get(peer_id, -math.inf))
 
-    def poll(self, links: Mapping[int, BufferedLink], now: float) -> None:
+    def poll(self, links: Mapping[int, BufferedLink], record_failed_at: float, now: float) -> None:
+        """Losses up to `record_failed_at` may be keys that this site discarded, since it could not record their IDs."""
         if now >= self._turn_ends_at:
             self.end_peer_turn(self._queue[0])
         # Losses from before the end of the last period show nothing about the overlapping calls since.
-        min_lost_at = max(now - LOSS_WINDOW_S, self._required_until)
+        min_lost_at = max(now - LOSS_WINDOW_S, self._required_until, record_failed_at)
         lost_count = sum(link.last_call_lost_at > min_lost_at for link in links.values())
         if self.send_payloads is not None and lost_count > max(len(links) / 2, 1):
             is_repeated = now < self._required_until + MAX_PERIOD_S

@@ -187,7 +187,7 @@ class StandardSource:
         if is_complete:
             self._report_undeclared_pools(now)
             self._wake_idle_links(now)
-            self.call_turns.poll({peer.peer_id: peer.link for peer in peers}, now)
+            self.call_turns.poll({peer.peer_id: peer.link for peer in peers}, self._admission.record_failed_at, now)
         for peer in peers:
             self._update_link(peer, is_usable, now)
         if is_complete:
