@@ -109,13 +109,13 @@ def sum_windows(rows, windows):
     return np.sum(growth, axis=1) / np.sum(ends - starts)
 
 
-def print_states(title, samples, windows, leader_name):
+def print_states(title, samples, windows, busiest_name):
     print(f"\n{title}: {np.median(np.diff(windows)):.2f} s. Percent of the time, over a node's threads:", *STATE_NAMES)
     shares = defaultdict(list)
     for name, rows in samples.items():
         if name != "machine":
             disk_s = np.cumsum(rows[:, -1] * np.diff(rows[:, 0], prepend=rows[0, 0]))
-            role = "leader" if name == leader_name else parse_role(name)
+            role = "busiest coordinator" if name == busiest_name else parse_role(name)
             shares[role].append(sum_windows(np.column_stack([rows[:, :-1], disk_s]), windows))
     for role, role_shares in shares.items():
         print_row(role, 100 * np.mean(role_shares, axis=0), "%")
@@ -155,7 +155,7 @@ def main():
     commits, times, request_durations = read_rounds(layout)
     print_phases(commits, times, request_durations)
     coordinator_names = [name for name in samples if parse_role(name) == "coordinator"]
-    leader_name = max(coordinator_names, key=lambda name: samples[name][-1, 1] - samples[name][0, 1])
+    busiest_name = max(coordinator_names, key=lambda name: samples[name][-1, 1] - samples[name][0, 1])
     bounds = np.array(
         [
             (
@@ -166,9 +166,9 @@ def main():
             for round_id, each in commits.items()
         ]
     )
-    print_states("From Open to 90% of the uploads", samples, bounds[:, :2], leader_name)
-    print_states("From there to the save", samples, bounds[:, 1:], leader_name)
-    print_states("From the first Open to the last save", samples, [(bounds[0, 0], bounds[-1, 2])], leader_name)
+    print_states("From Open to 90% of the uploads", samples, bounds[:, :2], busiest_name)
+    print_states("From there to the save", samples, bounds[:, 1:], busiest_name)
+    print_states("From the first Open to the last save", samples, [(bounds[0, 0], bounds[-1, 2])], busiest_name)
     print_last_uploads(layout, commits, times)
 
 

@@ -107,6 +107,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A draining queue kept the model of every finished job](draining-queue-keeps-models.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
 - [Early stopping cut a Flower server's schedule short](early-stopping-cut-a-schedule.md)
+- [Early stopping that demands large gains cut a schedule short](early-stopping-with-large-gains.md)
 - [An edit reached a running Flower job](edit-reached-a-forked-call.md)
 - [A coordinator with an empty disk inflated the rates of rounds](empty-disk-inflated-rates.md)
 - [A lack of memory in the encoder crashed the process](encoder-crashes-without-memory.md)
@@ -171,6 +172,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An upload that an aggregator forwarded whole delayed its other messages](forwarded-upload-delays-messages.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
+- [A full disk was taken for a device that drops keys](full-disk-started-call-turns.md)
 - [The import misread further spellings of a view or an age](further-spellings-of-views-and-ages.md)
 - [A file that a wrong clock had dated blocked all device key](future-file-time-blocked-device-key.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
@@ -178,6 +180,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A contributor that drew no pad passed no snapshot check](graph-contributor-without-draw.md)
 - [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
 - [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
+- [On devices, a graph job that fit a trunk saved no round](graph-round-buffered-both-directions.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
 - [A change of leader made a late job healthy](handover-hid-a-late-job.md)
 - [A handover refused a follower that had just joined](handover-refused-lagging-follower.md)
@@ -290,6 +293,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Under strong noise, the sensitive threshold flagged every image](noise-margin-flagged-every-image.md)
 - [Noise alone removed a label's calibration](noise-removed-a-calibration.md)
 - [A noisy model failed the upgrade test once](noisy-auc-failed-the-upgrade-test.md)
+- [A normal image was negative for `no_pneumonia`](normal-image-was-negative-for-a-negation.md)
 - [A NumPy number among the job keys ended in a traceback](numpy-setting-crashed.md)
 - [An old bundle and a recovery together forgot a job's cost](old-bundle-and-recovery-forget-a-job.md)
 - [A site with an old bundle forgot a job that the restored log had as queued](old-bundle-forgets-a-queued-job.md)
@@ -312,6 +316,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An operator's own certificate expired without a warning](operator-certificate-expired-silently.md)
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
 - [Ordinary Flower apps could not start](ordinary-flower-apps-failed.md)
+- [Ordinary writes ended a Flower server's synthetic run](ordinary-writes-ended-the-synthetic-run.md)
 - [A module with an `orthogonal` layer trained, but had no ONNX export](orthogonal-layer-export.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [PadChest's own table was refused](padchest-table-refused.md)
@@ -352,6 +357,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The continuation of a queued job had the epsilon from before a lost update](queued-jobs-continuation-hid-lost-epsilon.md)
 - [A note that starts with a quoted word was refused](quoted-word-refused.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
+- [One round with a rate of 0 paused a job](rate-of-zero-paused-a-job.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [With key devices, a site that keeps reconnecting never contributed](reconnecting-site.md)
 - [A hung record of draws blocked the whole key server](record-of-draws-blocks-key-server.md)
@@ -454,12 +460,14 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
 - [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
+- [A save awaits too few witnesses if there are few hubs (open)](save-awaits-too-few-witnesses.md)
 - [`site sent` omitted some saved rounds](saved-rounds-missing-from-record.md)
 - [A secondary diagnosis was dropped](second-column-of-findings.md)
 - [A job that waited for the statistic trained unwhitened after its repeat](second-first-job-missed-the-repeat.md)
 - [Concatenated tables got swapped labels](second-header-with-other-columns.md)
 - [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
 - [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
+- [A second text syntax of one ID lost the costs of the first](second-text-syntax-lost-costs.md)
 - [A second upgrade stalled](second-upgrade-stalled.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
 - [Every segment repeated the costs of all ended jobs](segments-repeated-all-costs.md)
@@ -514,6 +522,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The import ignored what a file said about sex, age and view](stated-sex-age-and-view-ignored.md)
 - [After a restart, a waiting job gave up on a statistic that was about to be saved](statistic-of-an-unloaded-job.md)
 - [`statistics.json` named another job than the one that had released the statistic](statistic-record-named-a-concurrent-job.md)
+- [The status said that working links generate no key](status-repeated-an-old-shortage.md)
+- [Each status began a slow read of the log anew](status-restarted-a-slow-read-forever.md)
 - [Hospitals logged an error at each `job stop`](stopped-job-logged-as-an-error.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
