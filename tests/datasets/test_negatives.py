@@ -249,17 +249,14 @@ def test_table_of_a_finding_and_its_negation_needs_no_option(tmp_path):
 def test_normal_image_is_no_negative_for_the_negation_of_a_finding(tmp_path, last_cell, last_values):
     options = {"label_names": (), "validation_fraction": 0, "test_fraction": 0}
     dataset = import_site(tmp_path, ["pneumonia", "normal", last_cell], **options)
-    assert align_labels(dataset, ["no_pneumonia", "pneumonia"]).train.labels.tolist() == [[0, 1], [-1, 0], last_values]
+    assert align_labels(dataset, ["no_pneumonia", "pneumonia"]).train.labels.tolist() == [[0, 1], [1, 0], last_values]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a normal image is negative for every label")
 def test_normal_image_is_no_negative_for_a_negation_that_is_the_only_label(tmp_path):
     options = {"label_names": ("no_pneumonia",), "validation_fraction": 0, "test_fraction": 0}
     dataset = import_site(tmp_path, ["no pneumonia", "normal"], **options)
     [negation_value], [normal_value] = align_labels(dataset, ["no_pneumonia"]).train.labels.tolist()
-    assert negation_value == 1
-    with mark_known_issue():
-        assert normal_value != 0
+    assert negation_value == normal_value == 1
 
 
 @pytest.mark.parametrize(("absent", "has_warning"), [(None, True), ("negative", False)])

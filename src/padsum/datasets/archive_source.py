@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 from padsum.datasets.archive_arrays import open_member, read_array, read_rows
 from padsum.datasets.archive_attributes import filter_views, read_attribute_arrays
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
+from padsum.datasets.denials import NO_FINDING_NAMES, includes_normal
 from padsum.datasets.label_cells import UNASSESSED_PATTERN
-from padsum.datasets.label_layouts import NO_FINDING_NAMES, OTHER_FINDINGS_ADVICE, is_opposite
+from padsum.datasets.label_layouts import OTHER_FINDINGS_ADVICE, is_opposite
 from padsum.datasets.names import find_related_names, is_negation, normalize_name
 from padsum.datasets.pixels import MAX_PIXEL_COUNT
 from padsum.datasets.policy import UnlistedSources
@@ -211,7 +212,8 @@ def _check_classes(path: Path, label_names: tuple[str, ...], class_names: tuple[
     """A class index makes an image negative for all other classes, which a subtype or an unread image is not."""
     for name in sorted(set(label_names) - NO_FINDING_NAMES):
         others = set(class_names) - {name} - NO_FINDING_NAMES
-        if related := find_related_names(name, others, True).union(filter(UNASSESSED_PATTERN.fullmatch, others)):
+        related = find_related_names(name, others, True).union(filter(UNASSESSED_PATTERN.fullmatch, others))
+        if related := related.union(NO_FINDING_NAMES.intersection(class_names) if includes_normal(name) else ()):
             raise DataError(
                 f"{path} has the class {min(related)!r}, which may or may not mean {name!r}; "
                 "instead of class indices, store one column per label, with 1, 0, and -1 for missing"

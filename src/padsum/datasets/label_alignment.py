@@ -8,10 +8,11 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
-from padsum.datasets.label_layouts import NO_FINDING_NAMES
-from padsum.datasets.names import get_name_key, is_negation, list_negation_keys
+from padsum.datasets.denials import NO_FINDING_NAMES, decide_normal_value, denies_finding, find_denial_pairs
+from padsum.datasets.names import get_name_key, is_negation
 from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels
 
 
@@ -23,15 +24,17 @@ def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """
     if not has_labels_from_records(dataset.selection):
         return dataset
+    aligned = dataset
     if tuple(label_names) != dataset.label_names:
-        dataset = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
-    return _drop_contradicted_negatives(dataset)
+        aligned = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
+    return _correct_denials(dataset, aligned)
 
 
 def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """Return `dataset` with `label_names`. An image with a finding is a negative only for a declared label."""
     undeclared_names = list_undeclared_labels(dataset.selection, label_names)
-    return _select_labels(dataset, label_names, find_further_indices(dataset, ()), undeclared_names)
+    aligned = _select_labels(dataset, label_names, find_further_indices(dataset, ()), undeclared_names)
+    return _correct_denials(dataset, aligned) if has_labels_from_records(dataset.selection) else aligned
 
 
 def declare_own_labels(dataset: Dataset) -> Dataset:
@@ -51,12 +54,13 @@ def _select_labels(
     may_imply = np.zeros((len(dataset.label_names), len(label_names)), bool)
     for index in finding_indices:
         name = dataset.label_names[index]
-        may_imply[index] = [label in undecided_names and not is_negation(name, label) for label in label_names]
+        may_imply[index] = [
+            label in undecided_names and not (is_negation(name, label) or denies_finding(label, name))
+            for label in label_names
+        ]
 
     def align_split(examples: Examples) -> Examples:
-        # Without `absent_labels`, the source may have had no column for a label.
-        absent_labels = np.int8(MISSING_LABEL) if examples.absent_labels is None else examples.absent_labels
-        labels = np.column_stack([examples.labels, np.broadcast_to(absent_labels, len(examples))]).take(indices, axis=1)
+        labels = _append_absent_labels(examples).take(indices, axis=1)
         if may_imply.any():
             labels[(labels == 0) & ((examples.labels != 0) @ may_imply)] = MISSING_LABEL
         return replace(examples, labels=labels)
@@ -65,23 +69,36 @@ def _select_labels(
     return replace(dataset, label_names=tuple(label_names), train=train, validation=validation, test=test)
 
 
-def _drop_contradicted_negatives(dataset: Dataset) -> Dataset:
-    """A row that is negative for "mass", such as a normal image, is no negative for a label "no_mass"."""
-    indices = {get_name_key(name): index for index, name in enumerate(dataset.label_names)}
-    pairs = [
-        (index, indices[key]) for name, index in indices.items() for key in list_negation_keys(name) if key in indices
-    ]
-    if not pairs:
-        return dataset
+def _correct_denials(dataset: Dataset, aligned: Dataset) -> Dataset:
+    """Return `aligned`, in which no normal image, and no negative for "mass", is negative for a label "no_mass"."""
+    names, label_map = aligned.label_names, dataset.selection.label_map
+    normal_values = {index: decide_normal_value(name, label_map) for index, name in enumerate(names)}
+    normal_values = {index: value for index, value in normal_values.items() if value != 0}
+    pairs = find_denial_pairs(names)
+    if not (normal_values or pairs):
+        return aligned
+    indices = find_further_indices(dataset, ())
+    # A row with an ignored finding is stored as a normal one is.
+    ignores_findings = any(not labels for source, labels in label_map.items() if source not in NO_FINDING_NAMES)
 
-    def drop_in_split(examples: Examples) -> Examples:
-        labels = np.array(examples.labels)
-        for index, negation_index in pairs:
-            labels[(labels[:, index] == 0) & (labels[:, negation_index] == 0), negation_index] = MISSING_LABEL
+    def correct_split(stored: Examples, examples: Examples) -> Examples:
+        findings, labels = _append_absent_labels(stored)[:, [*indices, -1]], np.array(examples.labels)
+        has_no_finding, is_normal = (findings != 1).all(axis=1), (findings == 0).all(axis=1) & (not ignores_findings)
+        for index, value in normal_values.items():
+            is_selected = has_no_finding & (labels[:, index] == 0)
+            labels[is_selected, index] = np.where(is_normal[is_selected], value or MISSING_LABEL, MISSING_LABEL)
+        for index, denial_index in pairs:
+            labels[(labels[:, index] == 0) & (labels[:, denial_index] == 0), denial_index] = MISSING_LABEL
         return replace(examples, labels=labels)
 
-    train, validation, test = map(drop_in_split, dataset.splits.values())
-    return replace(dataset, train=train, validation=validation, test=test)
+    train, validation, test = map(correct_split, dataset.splits.values(), aligned.splits.values())
+    return replace(aligned, train=train, validation=validation, test=test)
+
+
+def _append_absent_labels(examples: Examples) -> NDArray[np.int8]:
+    # Without `absent_labels`, the source may have had no column for a label.
+    absent_labels = np.int8(MISSING_LABEL) if examples.absent_labels is None else examples.absent_labels
+    return np.column_stack([examples.labels, np.broadcast_to(absent_labels, len(examples))])
 
 
 def find_label_indices(dataset: Dataset, label_names: Sequence[str]) -> list[int]:

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MAX_LABEL_COUNT, MISSING_LABEL, DataError
+from padsum.datasets.denials import NO_FINDING_NAMES, decide_normal_value, find_denial_pairs, includes_normal
 from padsum.datasets.label_cells import (
     BLANK,
     NEGATION_PATTERN,
@@ -32,7 +33,6 @@ from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
-NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
 _NEGATING_PREFIXES: Final = "no|non|not|without|ohne|keine?"
 _NEGATING_SUFFIXES: Final = "neg|negative|absent|free"
 _NORMAL_CLASS_PATTERN: Final = re.compile(
@@ -141,6 +141,12 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
             "--label-map, or select a column that names findings with --findings-column"
         )
     sources_by_name = _select_sources(table, options.label_names, columns, table_names, label_map, options, notes)
+    for name, sources in sources_by_name.items():
+        if not sources and options.absent == "negative" and includes_normal(name):
+            raise DataError(
+                f"{table.path} has no column for {name!r}, and --absent negative would make normal images negative "
+                "for it; give it a column, name the finding instead of its negation, or pass --absent missing"
+            )
     used_columns = sorted({column for sources in sources_by_name.values() for column in sources})
     indices = [table.columns.index(column) for column in used_columns]
     content, row_count = bytearray(), 0
@@ -225,6 +231,9 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
             row[[not is_negation(name, label) for label in label_names]] = UNKNOWN
         for finding in sorted(codes, key=codes.__getitem__, reverse=True):  # POSITIVE overwrites UNCERTAIN.
             row[label_indices_by_finding[finding]] = codes[finding]
+    if options.label_names:  # Otherwise `align_labels` does that, also for a label that no row names.
+        is_normal_cell = np.array([_is_normal_cell(codes, label_map) for codes, _ in parsed_cells], bool)
+        _set_normal_values(table, cell_values, is_normal_cell, label_names, label_map)
     if options.absent == "missing":
         cell_values[:, [not sources for sources in sources_by_name.values()]] = MISSING_LABEL
     row_counts = np.bincount(np.array(cell_indices, np.intp)).tolist()
@@ -245,6 +254,29 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
     return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal, absent_labels)
+
+
+def _is_normal_cell(codes: dict[str, int], label_map: LabelMap) -> bool:
+    """Return whether a cell names no finding, or only translations of "normal"."""
+    return all(name in NO_FINDING_NAMES or NO_FINDING_NAMES.intersection(label_map.get_labels(name)) for name in codes)
+
+
+def _set_normal_values(
+    table: LabelTable, values: NDArray[np.int8], is_normal: NDArray[np.bool_], names: Sequence[str], label_map: LabelMap
+) -> None:
+    """In place, correct the negatives for a label such as "no_mass": those of normal images, and those for "mass"."""
+    for name, column in zip(names, values.T, strict=True):
+        if not (is_selected := is_normal & (column == NEGATIVE)).any():
+            continue
+        if (value := decide_normal_value(name, label_map.labels_by_source)) is None:
+            raise DataError(
+                f"{table.path} has normal images, which may or may not be positive for {name!r}. In the file of "
+                f"--label-map, below the header `source,label`, write `normal,{name}` if they are, and else `normal,`"
+            )
+        column[is_selected] = value
+    for index, denial_index in find_denial_pairs(names):
+        if includes_normal(names[denial_index]):
+            values[(values[:, index] == NEGATIVE) & (values[:, denial_index] == NEGATIVE), denial_index] = UNKNOWN
 
 
 def _is_inconclusive(name: str, code: int, label_map: LabelMap) -> bool:

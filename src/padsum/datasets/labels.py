@@ -11,6 +11,7 @@ from msgspec import structs
 
 from padsum.datasets.attribute_columns import AGE_COLUMNS, AGE_UNIT_COLUMNS, SEX_COLUMNS, VIEW_COLUMNS
 from padsum.datasets.dataset import DataError
+from padsum.datasets.denials import NO_FINDING_NAMES
 from padsum.datasets.label_cells import (
     BLANK,
     NEGATION_PATTERN,
@@ -21,7 +22,6 @@ from padsum.datasets.label_cells import (
     split_findings,
 )
 from padsum.datasets.label_layouts import (
-    NO_FINDING_NAMES,
     Labels,
     group_sources,
     is_nih_layout,

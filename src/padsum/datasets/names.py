@@ -31,13 +31,9 @@ def contains_name(text: str, name: str) -> bool:
     return f"_{normalize_name(name)}_" in f"_{normalize_name(text)}_"
 
 
-def list_negation_keys(name: str) -> list[str]:
-    key = get_name_key(name)
-    return [prefix + key for prefix in _NEGATION_PREFIXES]
-
-
 def is_negation(text: str, name: str) -> bool:
-    return get_name_key(text) in list_negation_keys(name)
+    key = get_name_key(name)
+    return get_name_key(text) in [prefix + key for prefix in _NEGATION_PREFIXES]
 
 
 def find_related_names(name: str, other_names: Iterable[str], includes_parents: bool = False) -> set[str]:

@@ -85,6 +85,8 @@ def align_dataset(job: JobSpec, dataset: Dataset) -> Dataset:
         aligned = align_labels(dataset, job.labels)
         _check_negatives(dataset, aligned)
         dataset = aligned
+    elif dataset.label_names == job.labels:
+        dataset = align_labels(dataset, job.labels)
     for name, value in get_data_fields(job, dataset).items():
         if value != getattr(job, name):
             raise PadsumError(f"{name}={value!r} differs from the model's {getattr(job, name)!r}")
@@ -93,10 +95,12 @@ def align_dataset(job: JobSpec, dataset: Dataset) -> Dataset:
 
 def _check_negatives(dataset: Dataset, aligned: Dataset) -> None:
     """Images with another finding are the hard negatives, so metrics without them would overstate a model."""
+    further_indices = find_further_indices(dataset, aligned.label_names)
     for column, index in enumerate(find_label_indices(dataset, aligned.label_names)):
         pairs = zip(dataset.splits.values(), aligned.splits.values(), strict=True) if index >= 0 else ()
-        if count := sum(np.count_nonzero(old.labels[:, index] != new.labels[:, column]) for old, new in pairs):
-            findings = [dataset.label_names[item] for item in find_further_indices(dataset, aligned.label_names)]
+        changed_rows = (old.labels[old.labels[:, index] != new.labels[:, column]] for old, new in pairs)
+        if count := sum(np.count_nonzero(rows[:, further_indices].any(axis=1)) for rows in changed_rows):
+            findings = [dataset.label_names[item] for item in further_indices]
             raise PadsumError(
                 f"{count} images have findings that the model lacks ({format_names(findings, len(findings))}), "
                 f"and may or may not be negative for {aligned.label_names[column]!r}; import the data set with a "
