@@ -28,6 +28,7 @@ from padsum.learning.job import JobSpec
 from padsum.learning.local_work import LocalResult, build_failure_result, compute_result
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
+from padsum.learning.plugins.change_record import get_change_record_path, read_change_record, write_change_record
 from padsum.learning.plugins.deadline import DeadlineTrainer
 from padsum.learning.plugins.failures import append_signal
 from padsum.learning.plugins.hosting import HostedPlugin
@@ -144,6 +145,8 @@ class Contributor:
         selection_id = self._budget.get_selection_id(progress.job_id)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model, _get_feedback_id(model, selection_id))
+        if (change_path := self._get_change_record_path(progress)) is not None:
+            self._has_changed_parameters |= read_change_record(change_path)
         if progress.kind == "training" and progress.plugin_failures.suspects_predict and self._prediction_error:
             result = build_failure_result(model, self._prediction_error)
         else:
@@ -154,6 +157,8 @@ class Contributor:
             self._prediction_error = result.error
         if progress.kind == "training" and progress.job.has_opaque_plugin:
             self._has_changed_parameters |= bool(result.values.any())
+        if change_path is not None:
+            write_change_record(change_path, self._has_changed_parameters)
         contribution = Contribution(
             model.task.task_id,
             progress.training_count,
@@ -386,6 +391,11 @@ class Contributor:
         if job.kind != "count" and names:
             texts.append(f"it has no label for {names}, so images with those findings are negative for no label")
         return f"job {job.name!r}: {'; '.join(texts)}" if texts else ""
+
+    def _get_change_record_path(self, progress: JobProgress) -> Path | None:
+        directory, job = self.site.data_directory, progress.job
+        is_needed = progress.kind == "training" and job.has_opaque_plugin and job.privacy.enabled
+        return get_change_record_path(directory, progress.job_id) if directory and is_needed else None
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
         """Return whether the last contribution may still be encoded, before the one that is being computed."""

@@ -12,6 +12,7 @@ from padsum.learning.admission import JobRefusedError, Trust, check_compatibilit
 from padsum.learning.cohorts import Membership
 from padsum.learning.feature_statistic.record import StatisticRecord
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.change_record import get_change_record_path
 from padsum.learning.plugins.hosting import PluginHost
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.privacy.budget import BudgetRequest, HospitalBudget
@@ -114,14 +115,15 @@ class LearningSite:
         self.budget.requests = sorted(requests)
 
     def remove_closed_files(self) -> None:
-        """Delete the patient records and the feedback of each job, once its closing is durable."""
+        """Delete the patient records, the feedback and the change record of each job, once its closing is durable."""
         if (directory := self.data_directory) is None:
             return
         accounts, paths = self.budget.ledger.accounts, []
         for path in list_directory(directory, "*-*.msgpack"):
             job_id = path.stem.rpartition("-")[2]
             is_closed = job_id in accounts and accounts[job_id].state == "closed"
-            if is_closed and path in (get_record_path(directory, job_id), get_feedback_path(directory, job_id)):
+            path_functions = get_record_path, get_feedback_path, get_change_record_path
+            if is_closed and any(path == get_path(directory, job_id) for get_path in path_functions):
                 paths.append(path)
         if paths:
             self.budget.ledger.store_changes()

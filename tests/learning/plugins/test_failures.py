@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset, Examples
 from padsum.learning.bounded_statistics import VOTE_SIZE
+from padsum.learning.contributor import Contributor
 from padsum.learning.curve import find_learning_problem
 from padsum.learning.job import PrivacySettings
 from padsum.learning.local_work import compute_result
@@ -80,6 +81,19 @@ class ScheduledTrainer(ConstantTrainer):
 def test_rate_of_zero_after_a_change_pauses_no_job():
     progress = run_until_detection(create_opaque_model(), [ScheduledTrainer(0)] * 40)
     assert progress.is_finished and not progress.plugin_failures.is_detected
+
+
+@pytest.mark.usefixtures("use_seeded_noise")
+@pytest.mark.parametrize(("trainer", "is_detected"), [(ScheduledTrainer(0), False), (ConstantTrainer(0), True)])
+def test_restart_of_all_hospitals_keeps_whether_the_parameters_have_changed(tmp_path, trainer, is_detected):
+    model = create_opaque_model()
+    sites = [item.site for item in create_contributors(model.job, [build_dataset(20)] * 40, [trainer])]
+    for index, site in enumerate(sites):
+        site.data_directory = tmp_path / str(index)
+        site.data_directory.mkdir()
+    for _ in range(12):
+        model = next(simulate_rounds(model, list(map(Contributor, sites)), Participation(0))).model
+    assert model.progress.plugin_failures.is_detected == is_detected
 
 
 @pytest.mark.parametrize(
