@@ -5,7 +5,8 @@ import msgspec
 # The highest cluster version that this release can read. It may write that version's fields only once the committed
 # roster has it. Until then they are UNSET, so that they are not encoded.
 CLUSTER_VERSION = 2
-# It adds upload IDs, the nonces of key requests, and the grants of buffered pads (docs/memory-snapshots.md).
+# It adds upload IDs, the nonces of key requests, the encryption of their replies, and the grants of buffered pads
+# (docs/memory-snapshots.md).
 SNAPSHOT_CLUSTER_VERSION = 2
 
 AdvisoryValues = dict[str, str | int | float | bool]

@@ -2,23 +2,25 @@
 
 import asyncio
 import os
+import re
 import signal
 import sys
 from contextlib import AsyncExitStack
 
-import aiohttp
 import msgspec
 import pytest
 
-from padsum.keys.wire import EXTENSION_PREFIX, SOCKET_CALL_PATHS, SOCKET_PATH, FetchRequest
-from padsum.transport.tls import create_client_context
+from padsum.keys.etsi import STANDARD_PREFIX
+from padsum.keys.socket_endpoint import SocketEndpoint
+from padsum.keys.wire import EXTENSION_PREFIX, HEALTH_PATH, FetchRequest, StockRequest
+from padsum.transport.tls import Address, create_client_context
 from tests.support.keys import read_material
 from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 PAD_BYTES = 256
-# The headers of a TLS record, and of a WebSocket frame with PAD_BYTES.
-MATERIAL_OFFSET = 5 + 4
+MAX_REPLY_BYTES = 4096
+KNOWN_ISSUE = {"strict": True, "raises": KnownIssueError}
 SERVER_SCRIPT = """
 import asyncio, os, signal, sys
 from pathlib import Path
@@ -71,16 +73,17 @@ class Wiretap:
             self.server_writer.close()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="both runs encrypt a reply under the same TLS nonce")
-async def test_replayed_request_reveals_no_key_that_the_first_run_has_delivered(network):
+async def record_both_replies(network, open_connection, send_request):
+    """Return the result of `send_request`, and the XOR of both runs' records in reply to that request."""
+
     async def has_stock():
-        return (await sender.get_stock([0], 0)).stock_bytes[0] >= PAD_BYTES
+        return (await client.get_stock([0], 0)).stock_bytes[0] >= 2 * PAD_BYTES
 
     async def has_reply():
         return len(tap.replies) > 64
 
     await network.stop_server(0)
-    sender, tap = network.create_client(1), Wiretap(network.load_config("key-server-0").listen_address)
+    client, tap = network.create_client(1), Wiretap(network.load_config("key-server-0").listen_address)
     async with AsyncExitStack() as stack:
         command = sys.executable, "-c", SERVER_SCRIPT, network.directory / "key-server-0"
         first_run = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE, process_group=0)
@@ -88,21 +91,16 @@ async def test_replayed_request_reveals_no_key_that_the_first_run_has_delivered(
         stack.callback(os.killpg, first_run.pid, signal.SIGKILL)
         await wait_until_async(has_stock)
         proxy = await stack.enter_async_context(await asyncio.start_server(tap.handle_connection, "127.0.0.1"))
-        session = await stack.enter_async_context(aiohttp.ClientSession())
-        socket = await session.ws_connect(
-            f"https://127.0.0.1:{proxy.sockets[0].getsockname()[1]}{SOCKET_PATH}",
-            ssl=create_client_context(network.load_config("hospital-0").credentials),
-        )
+        context = create_client_context(network.load_config("hospital-0").credentials)
+        endpoint = SocketEndpoint("key-server-0", Address(*proxy.sockets[0].getsockname()), context)
+        stack.push_async_callback(endpoint.close)
+        await open_connection(endpoint)
         first_run.send_signal(signal.SIGUSR1)
         second_pid = int(await first_run.stdout.readline())
 
-        pad = (await sender.draw_pads(1, [0], PAD_BYTES, 0, 25, b"plan", WAIT_TIMEOUT_S))[0]
-        request = FetchRequest(peer_ids=[1], round_id=1, size_bytes=PAD_BYTES, key_ids=pad.key_id, nonce=os.urandom(16))
         tap.requests.clear()
         tap.replies.clear()
-        call_index = SOCKET_CALL_PATHS.index(f"{EXTENSION_PREFIX}/fetch")
-        await socket.send_bytes(bytes([call_index]) + msgspec.msgpack.encode(request))
-        assert len(await socket.receive_bytes()) > PAD_BYTES
+        result = await send_request(endpoint, client)
         first_reply, tap.is_relaying = bytes(tap.replies), False
 
         first_run.send_signal(signal.SIGSTOP)
@@ -111,8 +109,52 @@ async def test_replayed_request_reveals_no_key_that_the_first_run_has_delivered(
         tap.replies.clear()
         tap.server_writer.write(bytes(tap.requests))
         await wait_until_async(has_reply)
+    return result, xor_bytes(first_reply, tap.replies)
 
+
+def xor_bytes(first, second):
+    return bytes(left ^ right for left, right in zip(first, second, strict=False))
+
+
+def list_revealed_texts(difference, key):
+    """Return the second run's plaintext for each position at which the first run's may have had `key`."""
+    return [xor_bytes(difference[start:], key) for start in range(len(difference))]
+
+
+@pytest.mark.parametrize(
+    "is_committed", [True, pytest.param(False, marks=pytest.mark.xfail(reason="0.5.0 has only TLS", **KNOWN_ISSUE))]
+)
+async def test_replayed_request_reveals_no_key_that_the_first_run_has_delivered(network, is_committed):
+    async def open_socket(endpoint):
+        endpoint.encrypts_replies = is_committed
+        request = msgspec.msgpack.encode(StockRequest(peer_ids=[], min_lifetime_s=0.0))
+        assert await endpoint.send_request(f"{EXTENSION_PREFIX}/stock", request, MAX_REPLY_BYTES)
+
+    async def fetch_pad(endpoint, sender):
+        pad = (await sender.draw_pads(1, [0], PAD_BYTES, 0, 25, b"plan", WAIT_TIMEOUT_S))[0]
+        request = FetchRequest(peer_ids=[1], round_id=1, size_bytes=PAD_BYTES, key_ids=pad.key_id, nonce=os.urandom(16))
+        reply = await endpoint.send_request(
+            f"{EXTENSION_PREFIX}/fetch", msgspec.msgpack.encode(request), MAX_REPLY_BYTES
+        )
+        assert reply.body[:PAD_BYTES] == read_material(pad)
+        return read_material(pad)
+
+    key, difference = await record_both_replies(network, open_socket, fetch_pad)
     # The second run has no such key, so its reply has only a header, whose text an observer knows.
-    columns = zip(first_reply[MATERIAL_OFFSET:], tap.replies[MATERIAL_OFFSET:], read_material(pad), strict=False)
     with mark_known_issue():
-        assert b"key_ids" not in bytes(first ^ second ^ key for first, second, key in columns)
+        assert not any(b"key_ids" in text for text in list_revealed_texts(difference, key))
+
+
+@pytest.mark.xfail(reason="ETSI GS QKD 014 fixes the reply, and both runs use the same TLS nonce", **KNOWN_ISSUE)
+async def test_standard_key_of_one_run_reveals_no_key_of_the_other(network):
+    async def read_health(endpoint):
+        assert await endpoint.send_request(HEALTH_PATH, None, MAX_REPLY_BYTES)
+
+    async def draw_key(endpoint, _):
+        path = f"{STANDARD_PREFIX}/hospital-1/enc_keys?size={8 * PAD_BYTES}"
+        return msgspec.json.decode((await endpoint.send_request(path, None, MAX_REPLY_BYTES)).body)["keys"][0]["key"]
+
+    key, difference = await record_both_replies(network, read_health, draw_key)
+    texts = list_revealed_texts(difference, key.encode())
+    with mark_known_issue():
+        assert not any(re.fullmatch(rb"[\w+/=]{%d}" % len(key), text) for text in texts)

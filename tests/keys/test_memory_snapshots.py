@@ -19,6 +19,7 @@ from padsum.protocol.job_errors import InvariantError
 from padsum.protocol.key_messages import KeyForward
 from padsum.protocol.roster import sign_roster
 from padsum.scheduling.buffers import DrawSummary
+from padsum.transport.http_pool import HttpPool
 from tests.support.key_relay import PAD_BYTES
 from tests.support.keys import copy_link_memory, is_withheld, read_material
 from tests.support.known_issues import KnownIssueError, mark_known_issue
@@ -345,7 +346,12 @@ async def test_key_arrives_only_on_new_connections_until_the_cluster_version_is_
         headers.append(decode_delivery_header(*arguments))
         return headers[-1]
 
-    headers = []
+    async def record_exchange(pool, connection, request, *arguments):
+        exchanges.append((connection, request))
+        return await exchange(pool, connection, request, *arguments)
+
+    headers, exchanges, exchange = [], [], HttpPool._exchange
+    monkeypatch.setattr(HttpPool, "_exchange", record_exchange)
     monkeypatch.setattr(batch, "decode_delivery_header", record_header)
     sender, holder = clients = network.create_client(0), network.create_client(1)
     for hospital_id, client in enumerate(clients):
@@ -355,9 +361,11 @@ async def test_key_arrives_only_on_new_connections_until_the_cluster_version_is_
     for round_id in (1, 2):
         pad = (await sender.draw_pads(round_id, [1], PAD_BYTES, 25, 25, bytes([round_id]), WAIT_TIMEOUT_S))[1]
         assert await holder.fetch_pads(round_id, {0: pad.reference}, PAD_BYTES, WAIT_TIMEOUT_S)
-    sockets = [socket for socket, _ in sent_calls]
-    assert [sockets.count(socket) for socket, request in sent_calls if "round_id" in request] == [1] * 4
-    assert not any("nonce" in request for _, request in sent_calls)
+    # Each call is the only request of its connection: the upgrade to a socket would cost another round trip.
+    connections = [connection for connection, _ in exchanges]
+    assert [connections.count(connection) for connection, request in exchanges if b"round_id" in request] == [1] * 4
+    assert not any("round_id" in request for _, request in sent_calls)
+    assert not any(b"nonce" in request for _, request in exchanges)
     assert [header.request_digest for header in headers] == [msgspec.UNSET] * 4
 
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from padsum.datapath.blobs import BlobReceiver
-from padsum.keys import etsi, wire
+from padsum.keys import etsi, reply_cipher, wire
 from padsum.keys.grants import GRANT_PREFIX
 from padsum.keys.link import LinkMessage
 from padsum.protocol.messages import BlobPart, decode_coordinator_message, decode_hospital_message
@@ -18,6 +18,7 @@ from padsum.transport.framing import FrameParser
 
 WEBSOCKET_BINARY = 2
 _DEVICE_CALL_PATTERN = re.compile(rf"[A-Z]+ {etsi.STANDARD_PREFIX}/hospital-(\d+)/(enc|dec)_keys".encode())
+_SECRET_PATTERN = re.compile(rf"\r\n{reply_cipher.SECRET_HEADER}: (\w+)".encode())
 
 
 class Message(NamedTuple):
@@ -67,14 +68,17 @@ class SessionDecoder:
 
 
 class KeyDecoder:
-    """A connection to a key server, with one call at a time: in HTTP as to a device, or after an upgrade in frames."""
+    """A connection to a key server, with one call at a time: in HTTP as to a device, or after an upgrade in frames.
+
+    The cluster version is committed, so a reply in a frame that is not encrypted raises ValueError.
+    """
 
     def __init__(self, hospital_id, device_lifetime_s):
         self._hospital_id = hospital_id
         self._device_lifetime_s = device_lifetime_s
         self._buffers = [bytearray(), bytearray()]
         self._is_websocket = False
-        self._request = b""
+        self._request = self._secret = b""
 
     def decode_data(self, time, is_sent, data):
         buffer = self._buffers[is_sent]
@@ -84,6 +88,8 @@ class KeyDecoder:
             self._is_websocket = header.startswith(b"HTTP/1.1 101")
             if is_sent:
                 self._request = header
+                if match := _SECRET_PATTERN.search(header):
+                    self._secret = reply_cipher.parse_secret(match[1].decode())
             elif header.startswith(b"HTTP/1.1 200") and (match := _DEVICE_CALL_PATTERN.match(self._request)):
                 yield from self._decode_device_reply(time, int(match[1]), match[2] == b"enc", body)
         while self._is_websocket and (frame := pop_websocket_frame(buffer)):
@@ -91,7 +97,7 @@ class KeyDecoder:
             if opcode == WEBSOCKET_BINARY and is_sent:
                 self._request = payload
             elif opcode == WEBSOCKET_BINARY:
-                yield from self._decode_reply(time, payload)
+                yield from self._decode_reply(time, reply_cipher.decrypt_reply(self._secret, bytes(payload)))
 
     def _decode_device_reply(self, time, peer_id, is_drawn, body):
         end_ids, expires_at = (self._hospital_id, peer_id)[:: 1 if is_drawn else -1], time + self._device_lifetime_s

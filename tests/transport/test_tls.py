@@ -1,4 +1,7 @@
 import asyncio
+import shutil
+import subprocess
+import sys
 
 import pytest
 import uvloop
@@ -10,6 +13,40 @@ from padsum.operations.provision import provision_federation
 from padsum.operations.renewal import install_local_renewals, renew_certificates
 from padsum.transport.pem import read_certificate
 from padsum.transport.tls import create_client_context, create_server_context
+
+# OpenSSL detects a fork by the process ID. Both runs are the first process of a namespace, so it sees none, as in a VM.
+RESUMED_CLIENT_SCRIPT = """
+import contextlib, ctypes, os, ssl, sys
+from pathlib import Path
+from padsum.config.nodes import load_hospital_config
+from padsum.transport.tls import create_client_context
+
+def create_hello():
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), outgoing).do_handshake()
+    return outgoing.read()
+
+CLONE_NEWPID = 0x20000000
+context = create_client_context(load_hospital_config(Path(sys.argv[1])).credentials)
+create_hello()
+assert ctypes.CDLL(None).unshare(CLONE_NEWPID) == 0
+if os.fork():
+    os.wait()
+assert os.getpid() == 1
+print(create_hello().hex())
+"""
+
+
+def test_two_runs_from_one_snapshot_start_different_handshakes(tmp_path):
+    """Otherwise the second run would accept a recording of the first run's new connection."""
+    prefix = ["unshare", "--pid", "--fork"]
+    if not shutil.which("unshare") or subprocess.run([*prefix, "true"], capture_output=True).returncode:
+        pytest.skip("this user cannot create a PID namespace")
+    provision_federation(Federation(hospital_count=11), tmp_path)
+    command = [*prefix, sys.executable, "-c", RESUMED_CLIENT_SCRIPT, tmp_path / "hospital-0"]
+    first_hello, second_hello = subprocess.check_output(command).split()
+    assert first_hello != second_hello
 
 
 def get_peer_serial_number(writer):

@@ -15,6 +15,7 @@ from padsum.key_server.membership import Membership
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
 from padsum.key_server.service import KeyService
 from padsum.key_server.standard_api import StandardApi
+from padsum.keys.reply_cipher import SECRET_HEADER, encrypt_reply, parse_secret
 from padsum.keys.wire import (
     HEALTH_PATH,
     MAX_REQUEST_BYTES,
@@ -35,6 +36,11 @@ from padsum.transport.tls import Identity, IdentityError, get_peer_identity
 # Open to every certificate of the federation: the first two deliver no key, a roster carries its own signature, and
 # a socket authorizes each of its calls.
 _UNRESTRICTED_PATHS = (HEALTH_PATH, ROSTER_PATH, SOCKET_PATH)
+
+
+def _protect_reply(secret: bytes | None, reply: bytes) -> bytes:
+    """A hospital sends no `secret` before SNAPSHOT_CLUSTER_VERSION is committed."""
+    return reply if secret is None else encrypt_reply(secret, reply)
 
 
 def create_application(
@@ -121,6 +127,10 @@ def create_application(
 
     async def serve_socket(request: web.Request) -> web.StreamResponse:
         identity, session = get_peer_identity(request.get_extra_info("peercert")), request.get_extra_info("ssl_object")
+        try:
+            secret = parse_secret(request.headers[SECRET_HEADER]) if SECRET_HEADER in request.headers else None
+        except ValueError as error:
+            raise ApiError(400, str(error)) from None
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_REQUEST_BYTES)
         await socket.prepare(request)
         tracking = (
@@ -128,7 +138,9 @@ def create_application(
         )
         with tracking, contextlib.suppress(ConnectionError):
             while (message := await socket.receive()).type is WSMsgType.BINARY:
-                await socket.send_bytes(await handle_socket_call(identity, session, message.data))
+                await socket.send_bytes(
+                    _protect_reply(secret, await handle_socket_call(identity, session, message.data))
+                )
         return socket
 
     application = web.Application(middlewares=[handle_request], client_max_size=MAX_REQUEST_BYTES)

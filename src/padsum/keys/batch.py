@@ -59,8 +59,6 @@ _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
 class BatchSource:
     def __init__(self, endpoint: Endpoint, health_tests: HealthTests) -> None:
         self.endpoint = endpoint
-        # Whether the committed cluster version allows a request's `nonce`.
-        self.sends_nonces = False
         self._problems = endpoint.problems
         self._health_tests = health_tests
         # A round that drops out of these queues, or whose request is lost, is voided by its timeout instead.
@@ -267,9 +265,9 @@ class BatchSource:
         """Return None without a valid reply.
 
         A run from a memory snapshot has the TLS state of another run, and could take a reply to that run's request.
-        So the reply must cover a new nonce, or else arrive on a new connection.
+        So the reply must be encrypted and cover a new nonce, or else arrive on a new connection.
         """
-        if self.sends_nonces:
+        if self.endpoint.encrypts_replies:
             request = msgspec.structs.replace(request, nonce=os.urandom(NONCE_BYTES))
         key_bytes = request.size_bytes
         if (reply := await self._send_request(call, request, key_bytes, max_transfer_s, min_timeout_s)) is None:

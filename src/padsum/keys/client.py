@@ -127,7 +127,7 @@ class KeyClient:
         self._needs_grants = is_committed = roster.roster.cluster_version >= SNAPSHOT_CLUSTER_VERSION
         for source in sae_ids_by_source:
             if isinstance(source, BatchSource):
-                source.sends_nonces = is_committed
+                source.endpoint.encrypts_replies = is_committed
             elif is_committed:
                 cast(StandardSource, source).call_turns.send_payloads = self._send_payloads
         self._draw_limit_bytes_per_s = self._settings.get_draw_limit(self._hospital_id, self._sources_by_peer)

@@ -56,7 +56,6 @@ class Transfer:
     """The progress of one reply, on the connection that carries it."""
 
     def __init__(self, needs_new_connection: bool = False) -> None:
-        # Only a SocketEndpoint reads it.
         self.needs_new_connection = needs_new_connection
         self._socket: socket.socket | None = None
         self._received_bytes = 0
@@ -84,6 +83,8 @@ class Endpoint:
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
         self.is_reachable = True
+        # Whether the committed cluster version lets a SocketEndpoint ask for the encryption of `reply_cipher`.
+        self.encrypts_replies = False
         # Of the last small reply.
         self.latency_s, self._latency_sampled_at = 0.0, -math.inf
         # A device may fail to answer about one peer, so a probe without a reply moves on to the next path.
@@ -251,7 +252,7 @@ class Endpoint:
     ) -> tuple[int, bytearray]:
         """Return the reply's status and body."""
         head, reply_body = await self._pool.send_request(
-            path, body, max(max_reply_bytes, MAX_ERROR_BYTES), transfer.set_socket
+            path, body, max(max_reply_bytes, MAX_ERROR_BYTES), transfer.set_socket, transfer.needs_new_connection
         )
         if (roster_version := head.headers.get(ROSTER_VERSION_HEADER)) is not None:
             self.roster_version = int(roster_version)

@@ -3,12 +3,15 @@
 See journal/decisions/key-delivery-speed.md.
 """
 
+import os
 import ssl
+from typing import NamedTuple
 
 import aiohttp
 
 from padsum.clock import get_monotonic_time
 from padsum.keys.endpoint import KEEPALIVE_TIMEOUT_S, Endpoint, Transfer
+from padsum.keys.reply_cipher import OVERHEAD_BYTES, SECRET_BYTES, SECRET_HEADER, decrypt_reply
 from padsum.keys.wire import (
     HEALTH_PATH,
     MAX_BATCH_BYTES,
@@ -23,8 +26,15 @@ from padsum.transport.http_client import create_connector
 from padsum.transport.http_pool import HANDSHAKE_RESET_TEXT
 from padsum.transport.tls import Address
 
-_MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + get_max_reply_bytes(MAX_BATCH_LINKS)
+_MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + get_max_reply_bytes(MAX_BATCH_LINKS) + OVERHEAD_BYTES
 _CLOSE_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.1)
+
+
+class _IdleSocket(NamedTuple):
+    socket: aiohttp.ClientWebSocketResponse
+    # Empty if the server does not encrypt its replies.
+    secret: bytes
+    used_at: float
 
 
 class SocketEndpoint(Endpoint):
@@ -39,8 +49,8 @@ class SocketEndpoint(Endpoint):
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=1 << 20,
         )
-        # With the time of their last use, the most recent one last.
-        self._idle_sockets: list[tuple[aiohttp.ClientWebSocketResponse, float]] = []
+        # The most recently used one last.
+        self._idle_sockets: list[_IdleSocket] = []
 
     async def close(self) -> None:
         await super().close()
@@ -49,21 +59,24 @@ class SocketEndpoint(Endpoint):
     async def _transfer_bytes(
         self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
     ) -> tuple[int, bytearray]:
-        if body is None or path not in SOCKET_CALL_PATHS:
+        # A socket for a single call would add a round trip.
+        if body is None or path not in SOCKET_CALL_PATHS or transfer.needs_new_connection:
             return await super()._transfer_bytes(path, body, max_reply_bytes, transfer)
         request = bytes([SOCKET_CALL_PATHS.index(path)]) + body
-        while self._idle_sockets and not transfer.needs_new_connection:
-            socket, used_at = self._idle_sockets.pop()
-            if get_monotonic_time() - used_at > KEEPALIVE_TIMEOUT_S:
+        while self._idle_sockets:
+            socket, secret, used_at = self._idle_sockets.pop()
+            if get_monotonic_time() - used_at > KEEPALIVE_TIMEOUT_S or bool(secret) != self.encrypts_replies:
                 self.start_task(socket.close())
                 continue
             try:
-                return await self._send_call(socket, request, transfer)
+                return await self._send_call(socket, secret, request, transfer)
             except ConnectionResetError:
                 pass  # The server has closed the idle socket. If it did read the call, only that call's key is lost.
+        secret = os.urandom(SECRET_BYTES) if self.encrypts_replies else b""
+        headers = {SECRET_HEADER: secret.hex()} if secret else {}
         try:
             socket = await self._session.ws_connect(
-                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT
+                SOCKET_PATH, headers=headers, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT
             )
         except aiohttp.WSServerHandshakeError as error:
             raise ConnectionError(
@@ -78,10 +91,10 @@ class SocketEndpoint(Endpoint):
             raise ConnectionError(
                 describe_error(error) if isinstance(error, OSError) else "no complete and valid HTTP reply"
             ) from None
-        return await self._send_call(socket, request, transfer)
+        return await self._send_call(socket, secret, request, transfer)
 
     async def _send_call(
-        self, socket: aiohttp.ClientWebSocketResponse, request: bytes, transfer: Transfer
+        self, socket: aiohttp.ClientWebSocketResponse, secret: bytes, request: bytes, transfer: Transfer
     ) -> tuple[int, bytearray]:
         transfer.set_socket(socket.get_extra_info("socket"))
         try:
@@ -89,18 +102,19 @@ class SocketEndpoint(Endpoint):
             message = await socket.receive()
             if message.type is not aiohttp.WSMsgType.BINARY or len(message.data) < SOCKET_TRAILER.size:
                 raise ConnectionResetError("the socket closed before the reply")
+            try:
+                reply = decrypt_reply(secret, message.data) if secret else message.data
+            except ValueError as error:
+                raise ConnectionError(f"{error}: a proxy has removed that header, or the reply is forged") from None
         except BaseException:
             self.start_task(socket.close())
             raise
-        if transfer.needs_new_connection:
-            self.start_task(socket.close())
-        else:
-            self._idle_sockets.append((socket, get_monotonic_time()))
-        status, self.roster_version = SOCKET_TRAILER.unpack(message.data[-SOCKET_TRAILER.size :])
-        return status, bytearray(memoryview(message.data)[: -SOCKET_TRAILER.size])
+        self._idle_sockets.append(_IdleSocket(socket, secret, get_monotonic_time()))
+        status, self.roster_version = SOCKET_TRAILER.unpack(reply[-SOCKET_TRAILER.size :])
+        return status, bytearray(memoryview(reply)[: -SOCKET_TRAILER.size])
 
     def _handle_timeout(self, sent_at: float, is_arriving: bool) -> None:
         """The idle sockets may be dead too, and each would cost another timeout."""
         while self._idle_sockets:
-            self.start_task(self._idle_sockets.pop()[0].close())
+            self.start_task(self._idle_sockets.pop().socket.close())
         super()._handle_timeout(sent_at, is_arriving)

@@ -48,11 +48,17 @@ class HttpPool:
         self._idle_connections: deque[tuple[ResponseHandler, float]] = deque()
 
     async def send_request(
-        self, path: str, body: bytes | None, max_reply_bytes: int, observe_socket: Callable[[socket.socket], None]
+        self,
+        path: str,
+        body: bytes | None,
+        max_reply_bytes: int,
+        observe_socket: Callable[[socket.socket], None],
+        needs_new_connection: bool = False,
     ) -> HttpReply:
         """POST `body`, or GET if it is None. `path` must be percent-encoded. Raise OSError without a whole reply.
 
         An error reply keeps its status at any size: its body is truncated to `max_reply_bytes`.
+        With `needs_new_connection`, the connection carries no other request.
         """
         if body is None:
             request = b"GET %b HTTP/1.1\r\n%b\r\n" % (path.encode(), self._headers)
@@ -61,6 +67,10 @@ class HttpPool:
                 (path.encode(), self._headers, len(body), body)
             )
         try:
+            if needs_new_connection:
+                new_connection = await self._open_connection()
+                new_connection.force_close()
+                return await self._exchange(new_connection, request, max_reply_bytes, observe_socket)
             if (connection := self._take_idle_connection()) is not None:
                 try:
                     return await self._exchange(connection, request, max_reply_bytes, observe_socket)

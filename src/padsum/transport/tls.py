@@ -1,6 +1,7 @@
 """Mutual TLS. A certificate's common name, `ROLE-NAME`, decides the role and identity of its holder."""
 
 import logging
+import os
 import re
 import ssl
 from pathlib import Path
@@ -18,6 +19,7 @@ Role = Literal["hospital", "coordinator", "aggregator", "key-server", "operator"
 IDENTITY_PATTERN = re.compile(
     r"(hospital|coordinator|aggregator|key-server)-(0|[1-9][0-9]{0,5})|(operator)-([\w.-]{1,50})"
 )
+SEED_BYTES = 32
 
 logger = logging.getLogger(__name__)
 
@@ -124,6 +126,8 @@ class _RenewingContext(ssl.SSLContext):
                 logger.info("loaded the renewed certificate=%s", self._credentials.certificate_path)
             except (ConfigError, OSError) as error:
                 logger.warning("keeping the previous certificate: %s", error)
+        # OpenSSL's generator is part of a memory snapshot, so two runs would otherwise repeat their handshakes' keys.
+        ssl.RAND_add(os.urandom(SEED_BYTES), SEED_BYTES)
         session = cast(Session, super().wrap_bio(incoming, *arguments, **options))
         session.incoming, session.records_expiry = incoming, self.records_expiry
         return session
