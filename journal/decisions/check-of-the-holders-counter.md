@@ -38,7 +38,7 @@ A lower limit could stop a graph that needs a slow site again, so none was tried
 **Leads, not followed.**
 
 - The status twice showed a critical lack of key on most links, once at deae58c7. In the other run, it coincided with sites that moved between coordinators, and the rounds went on.
-- A site with a hung disk is shown as having no usable links, with the advice to check the fibres. At deae58c7, the same run also named its disk.
+- A site with a hung disk is shown as having no usable links, with the advice to check the fibres. At deae58c7, the same run also named its disk. That is [fixed](../bugs/hung-site-disk-was-not-named.md).
 
 No process was resumed from a snapshot, and no run had more than four jobs.
 

@@ -36,7 +36,7 @@ In the second, no round was saved for 34 s during a shrink, and the status then 
 Left as they are:
 
 - The note on unconfirmed updates names only the lowest claim, so a false one hides a real one that few hospitals know. Reports of different revisions do not add up, even with one epsilon.
-- While the two hubs hung, no job saved a round for 65 s, and three of four statuses were degraded instead of critical, because one job was retrying those hubs. Whether earlier code does so too was not checked.
+- While the two hubs hung, no job saved a round for 65 s, and three of four statuses were degraded instead of critical, because one job was retrying those hubs. Such hubs are [now named and left out](../bugs/hung-site-disk-was-not-named.md).
 
 ## Changed tests
 

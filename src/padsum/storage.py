@@ -27,6 +27,9 @@ LOCK_POLL_INTERVAL_S = 0.02
 TEMPORARY_PREFIX = ".padsum-"
 TEMPORARY_SUFFIX = ".tmp"
 CHECKSUM_KEY = "checksum"
+# A hospital reports a write that has taken this long, until it returns.
+HUNG_WRITE_S = 10.0
+HUNG_WRITE_TEXT = f"the disk hangs: a write to the data directory has not returned for {HUNG_WRITE_S:g} s"
 
 FileWriter = Callable[[Path, bytes], None]
 ValueT = TypeVar("ValueT")

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from padsum.clock import get_monotonic_time
 from padsum.hospital.state import StateWriter, write_roster
 from padsum.journaled_file import FileAppender
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist
 from padsum.protocol.roster import SignedRoster
-from padsum.storage import FileWriter
+from padsum.storage import HUNG_WRITE_S, FileWriter
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +37,11 @@ class DiskWriter:
         self._dependents: list[Effect] = []
         self._signed_roster: SignedRoster | None = None
         self._has_work = asyncio.Event()
+        self._write_started_at = math.inf
+
+    @property
+    def is_hung(self) -> bool:
+        return get_monotonic_time() >= self._write_started_at + HUNG_WRITE_S
 
     def persist_state(self, effect: Persist) -> None:
         if self._state is None:
@@ -53,7 +60,7 @@ class DiskWriter:
             self._has_work.clear()
             signed_roster, state, dependents = self._signed_roster, self._state, self._dependents
             self._signed_roster, self._state, self._dependents = None, None, []
-            write_ended = self.write_ended
+            write_ended, self._write_started_at = self.write_ended, get_monotonic_time()
             if signed_roster is not None:
                 try:
                     await asyncio.to_thread(write_roster, self._data_directory, signed_roster, self._write_file)
@@ -67,3 +74,4 @@ class DiskWriter:
                 else:
                     self._execute_effects(dependents)
                 write_ended.set()
+            self._write_started_at = math.inf

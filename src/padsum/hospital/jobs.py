@@ -30,6 +30,7 @@ from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.messages import Abstention, BudgetReport, JobAccepted, JobOffer
 from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
+from padsum.storage import HUNG_WRITE_TEXT
 
 LEDGER_STORE_INTERVAL_S = 1.0
 LEDGER_REFRESH_INTERVAL_S = 2.0
@@ -50,6 +51,8 @@ class HospitalJobs:
         site: Site | None,
         request_recheck: Callable[[], None],
     ) -> None:
+        # Whether the write of the hospital's state hangs. Each response awaits it.
+        self.has_hung_write: Callable[[], bool] = lambda: False
         self._config = config
         self._environment = environment
         self._site = site
@@ -147,10 +150,12 @@ class HospitalJobs:
             self.reload_settings()
 
     def find_holder_problem(self) -> str:
+        if self.has_hung_write():
+            return HUNG_WRITE_TEXT
         return "" if self._site is None or self._site.sent.can_record else UNRECORDED_REASON
 
     def has_slow_disk(self) -> bool:
-        return self._site is not None and self._site.sent.is_slow
+        return self.has_hung_write() or (self._site is not None and self._site.sent.is_slow)
 
     def build_budget_report(self) -> BudgetReport:
         return self._learning.budget.build_report()

@@ -12,6 +12,7 @@ from padsum.keys.problems import ProblemTable
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.protocol.key_messages import KeyProblemCause
+from padsum.storage import HUNG_WRITE_S, HUNG_WRITE_TEXT
 
 
 class KeyAdmission:
@@ -32,6 +33,8 @@ class KeyAdmission:
         self._problems = problems
         self._health_tests = health_tests
         self._seen_ids = seen_ids
+        # When each pending record of IDs began, the oldest first.
+        self._record_times: list[float] = []
         self._remaining_lifetime_s = device.remaining_lifetime_s
 
     def check_device(self, min_lifetime_s: float, now: float) -> bool:
@@ -58,6 +61,10 @@ class KeyAdmission:
             )
         else:
             self._problems.clear_problem(KeyProblemCause.RESTART_WAIT)
+        if self._record_times and now >= self._record_times[0] + HUNG_WRITE_S:
+            self._problems.report_problem(KeyProblemCause.STORAGE, HUNG_WRITE_TEXT, call="write")
+        else:
+            self._problems.clear_problem(KeyProblemCause.STORAGE, call="write")
         return has_lifetime and not refusal_s and not wait_s
 
     def is_pool_fresh(self, peer: DevicePeer, now: float) -> bool:
@@ -92,12 +99,15 @@ class KeyAdmission:
 
     async def _record_ids(self, peer: DevicePeer, call: DeliveryCall, blocks: list[Block]) -> bool:
         key_ids = b"".join([block.key_ids for block in blocks])
+        self._record_times.append(started_at := get_monotonic_time())
         try:
-            are_new = await self._seen_ids.admit_keys(peer.peer_id, key_ids, peer.is_busy(get_monotonic_time()))
+            are_new = await self._seen_ids.admit_keys(peer.peer_id, key_ids, peer.is_busy(started_at))
         except (OSError, SeenKeyIdsFullError) as error:
             self._problems.report_problem(KeyProblemCause.STORAGE, getattr(error, "strerror", None) or str(error))
             self.can_record_ids, self.record_failed_at = False, get_monotonic_time()
             return False
+        finally:
+            self._record_times.remove(started_at)
         self.can_record_ids = True
         self._problems.clear_problem(KeyProblemCause.STORAGE)
         if are_new:

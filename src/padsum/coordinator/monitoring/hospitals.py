@@ -37,8 +37,10 @@ def describe_hospitals(
     """Return the states of these members of the job's cohort, or with None, of hospitals that only hold pads."""
     job, members = leader.get_job(job_id), leader.sessions.roster.hospitals_by_id
     job_state, live_ids = JobState() if job_id is None else leader.state.get_job(job_id), job.get_live_ids(now)
+    holder_problems = _find_holder_problems(leader, now)
     hospitals = (
-        _describe_hospital(members[key], leader, job, job_state, key in live_ids, now) for key in sorted(hospital_ids)
+        _describe_hospital(members[key], leader, job, job_state, key in live_ids, holder_problems.get(key, ""), now)
+        for key in sorted(hospital_ids)
     )
     versions, cluster_versions = get_peer_protocol_versions(), get_peer_cluster_versions()
     committed_version = leader.sessions.roster.cluster_version
@@ -80,8 +82,26 @@ def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStat
     )
 
 
+def _find_holder_problems(leader: Leader, now: float) -> dict[int, str]:
+    """Return, by hospital ID, why a running job leaves out a holder that is not in its cohort."""
+    return {
+        hospital_id: f"it is left out as a holder for other hospitals: {penalty.reason}"
+        for job_id, job in leader.jobs.items()
+        for hospital_id, penalty in job.health.hospital_penalties.items()
+        if now < max(penalty.ends_at, penalty.avoided_until)
+        and hospital_id not in job.subscriptions.cohort_ids
+        and leader.state.get_job(job_id).is_running
+    }
+
+
 def _describe_hospital(
-    member: Member, leader: Leader, job: JobCoordinator, job_state: JobState, is_live: bool, now: float
+    member: Member,
+    leader: Leader,
+    job: JobCoordinator,
+    job_state: JobState,
+    is_live: bool,
+    holder_problem: str,
+    now: float,
 ) -> HospitalStatus:
     session = leader.sessions.get_session(member.member_id)
     report = job.subscriptions.get_status(member.member_id)
@@ -117,7 +137,7 @@ def _describe_hospital(
         state = "idle" if is_finished or job_state.status != "running" or report.problem else "training"
     problems = [
         shortfall and STRICTER_POLICY_PREFIX + shortfall,
-        penalty and penalty.reason,
+        (penalty and penalty.reason) or holder_problem,
         report and report.problem,
         refusal and refusal.problem,
     ]
@@ -126,7 +146,9 @@ def _describe_hospital(
     lag_count = 0 if report is None else job.subscriptions.count_lag(report)
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
         problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
-    if session is not None and (upload_s := job.scheduler.get_slow_upload(member.member_id)):
+    # A failed disk also delays the uploads, but no timeout helps then.
+    has_working_disk = member.member_id not in leader.health.reported_penalties
+    if session is not None and has_working_disk and (upload_s := job.scheduler.get_slow_upload(member.member_id)):
         # Uploads may take a little over a third of `timeout_s`.
         timeout_s = 3 * math.ceil(upload_s)
         advice = (
