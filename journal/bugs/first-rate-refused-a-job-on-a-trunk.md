@@ -10,6 +10,5 @@
 
 **Test.** `test_buffered_link_without_a_rate_counts_with_that_of_its_trunk`.
 
-**Still open outside groups.** A later check, also by a model, saw a graph job refused within 1 s of the start in two of ten runs. In one, a logged copy of the rates had 345 to 405 B/s on 16 links of 40,000 B/s, and none on 50.
-A hospital knows that its first estimate is a lower bound, but its report does not say so. Refusing nothing while most links lack a rate would cover that run, but not one in which all have their first estimate,
-and it would admit an oversized job beside many dead links. A whole fix needs a new field in the report. Neither was built. `test_first_rate_estimates_of_a_few_links_refuse_no_job` is an expected failure.
+**Outside groups.** A later check, also by a model, saw a graph job refused within 1 s of the start in two of ten runs. In one, a logged copy of the rates had 345 to 405 B/s on 16 links of 40,000 B/s, and none on 50.
+That is [fixed too](lower-bounds-of-rates-refused-jobs.md).

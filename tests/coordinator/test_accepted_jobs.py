@@ -1,7 +1,8 @@
 """A job that `padsum job start` accepts can run its rounds."""
 
-import contextlib
+import asyncio
 import dataclasses
+import itertools
 import re
 
 import numpy as np
@@ -14,10 +15,12 @@ from padsum.errors import ConfigError
 from padsum.learning.encoding import STATISTIC_LENGTH
 from padsum.learning.job import create_vector_job
 from padsum.learning.model import create_model
+from padsum.protocol.messages import decode_hospital_message, encode_message
+from padsum.protocol.stock_reports import build_stock_report, decode_stock_report
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from padsum.scheduling.stock import LinkStock
 from tests.support.learning import build_job
-from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, run_term
+from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, create_job, run_term
 
 
 async def test_job_is_refused_if_the_links_cannot_hold_the_statistic_with_which_it_begins(monkeypatch):
@@ -90,14 +93,69 @@ def test_job_that_dead_links_leave_no_round_is_not_said_to_fit(dead_count, has_w
     assert f"{dead_count} generate no key" in warning if has_warning else warning is None
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a device's first rate estimate is only a lower bound")
-def test_first_rate_estimates_of_a_few_links_refuse_no_job():
-    """Links of 40,000 B/s report 350 B/s in the second in which they start, and the others count with that rate."""
-    job, warning = create_vector_job(1_000_000), None
-    is_dead = ~np.eye(HOSPITAL_COUNT, dtype=bool)
-    is_dead[0] = is_dead[:, 0] = False
-    assert create_capacity(HOSPITAL_COUNT, rate=40_000.0, scheme="graph").check_job(job, 0)
-    with contextlib.suppress(ConfigError):
-        _, warning = create_capacity(HOSPITAL_COUNT, rate=350.0, scheme="graph", is_dead=is_dead).check_fit(job, 0, [])
-    with mark_known_issue():
-        assert warning
+def report_buffered_links(control, rate, now=-1000.0, is_lower_bound=False, hospital_ids=range(HOSPITAL_COUNT)):
+    """The links of the other hospitals have no rate. By default, the reports are from long ago."""
+    for key in range(HOSPITAL_COUNT):
+        peer_ids = np.arange(key + 1, HOSPITAL_COUNT)
+        zeros = np.zeros(len(peer_ids))
+        stock = LinkStock(zeros, zeros + rate * (key in hospital_ids), outgoing_bytes=zeros)
+        stock = stock._replace(is_lower_bound=np.full(len(peer_ids), is_lower_bound))
+        report = decode_hospital_message(encode_message(build_stock_report((), 1, stock)))
+        stock = decode_stock_report(report, len(peer_ids))
+        control.term.leader.stock.record_report(key, peer_ids, stock, now, 3.0, 0)
+
+
+@pytest.fixture
+async def control(monkeypatch):
+    """A graph job of `check_large_job` needs links of a few KB/s, since their key lives for 900 s."""
+    capture = admission.capture_key_capacity
+    monkeypatch.setattr(
+        admission, "capture_key_capacity", lambda *items: dataclasses.replace(capture(*items), lifetime_s=900.0)
+    )
+    monkeypatch.setattr(admission, "RECHECK_INTERVAL_S", 0.01)
+    async with run_term(MemoryLog(), scheme="graph", interval_s=0) as control:
+        yield control
+
+
+async def check_large_job(control):
+    model = await create_job(control, parameter_count=1_000_000)
+    return await control.start_job(requests.StartJob(model.serialize(), is_dry_run=True))
+
+
+@pytest.mark.parametrize("first_rate", [350.0, 40_000.0])
+async def test_first_rate_estimates_of_a_few_links_refuse_no_job(control, monkeypatch, first_rate):
+    """Links of 40,000 B/s may report 350 B/s in the second in which they start, and the others nothing."""
+
+    def report_after_check(capacity, *arguments):
+        try:
+            return check_fit(capacity, *arguments)
+        finally:
+            loop.call_soon_threadsafe(report_buffered_links, control, 40_000.0, 0.0)
+
+    loop, check_fit = asyncio.get_running_loop(), KeyCapacity.check_fit
+    monkeypatch.setattr(KeyCapacity, "check_fit", report_after_check)
+    monkeypatch.setattr(admission, "get_monotonic_time", lambda: 0.0)
+    report_buffered_links(control, first_rate, now=0.0, hospital_ids=[0])
+    reply = await check_large_job(control)
+    assert not reply.warnings and "It fits the key links." in reply.notes
+
+
+async def test_job_that_does_not_fit_is_refused_once_the_rates_have_settled(control, monkeypatch):
+    monkeypatch.setattr(admission, "get_monotonic_time", itertools.count(0.0, 3.0).__next__)
+    report_buffered_links(control, 350.0, now=0.0)
+    with pytest.raises(ConfigError, match="can never hold"):
+        await check_large_job(control)
+
+
+@pytest.mark.parametrize(("rate", "expected_text"), [(350.0, "unknown whether"), (40_000.0, "It fits")])
+@pytest.mark.parametrize("hospital_ids", [range(HOSPITAL_COUNT), range(1, HOSPITAL_COUNT)])
+async def test_rate_of_a_full_pool_refuses_no_job(control, rate, expected_text, hospital_ids):
+    report_buffered_links(control, rate, is_lower_bound=True, hospital_ids=hospital_ids)
+    reply = await check_large_job(control)
+    assert not reply.warnings and any(expected_text in note for note in reply.notes)
+
+
+@pytest.mark.parametrize("value", ["", "x", "0", 7, "00" * 100])
+def test_malformed_advisory_value_marks_no_link(value):
+    report = build_stock_report((), 1, LinkStock(np.ones(3), np.ones(3)))
+    assert not np.any(decode_stock_report(replace(report, advisory={"rate_lower_bounds": value}), 3).is_lower_bound)

@@ -47,3 +47,15 @@ def test_pool_that_grows_in_blocks_keeps_its_rate_between_them(duration_s):
     rates = [10_000 * (now % 20 == 0) for now in range(duration_s)]
     assert simulate_pool(rates, 5000) == pytest.approx(500, rel=0.2)
     assert simulate_pool(rates + [0] * 100, 5000) < 10
+
+
+@pytest.mark.parametrize(
+    ("stocks_bytes", "is_measured"),
+    [([0, 5000], False), ([0, 5000, 9000], True), ([5000, 9000], True), ([90_000] * 9, False), ([0] * 9, False)],
+)
+def test_rate_is_only_a_lower_bound_while_the_link_starts_or_its_pool_is_saturated(stocks_bytes, is_measured):
+    estimator = RateEstimator()
+    for now, stock_bytes in enumerate(stocks_bytes):
+        estimator.observe_stock(stock_bytes, False, now)
+        estimator.record_draw(min(stock_bytes, 100))
+    assert estimator.is_measured == is_measured

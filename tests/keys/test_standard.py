@@ -534,3 +534,13 @@ async def test_every_delivered_byte_is_in_one_total(standard_network, relay, mon
         relay.elapsed_s = 301
     await wait_until_async(has_lost_a_pad)
     await wait_until_async(are_totals_complete)
+
+
+async def test_stock_names_the_links_whose_rate_is_only_a_lower_bound(standard_network, relay, monkeypatch):
+    await relay.start_clients(standard_network)
+    await relay.wait_for_stock()
+    estimator = relay.clients[0]._sources_by_peer[1]._peers[1].timer.estimator
+    monkeypatch.setattr(estimator, "observe_stock", lambda *_: None)
+    for is_measured in (False, True):
+        estimator.is_measured = is_measured
+        assert (await relay.clients[0].get_stock([1], 30)).is_lower_bound.tolist() == [not is_measured]

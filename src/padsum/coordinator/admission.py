@@ -1,9 +1,13 @@
 """Whether the federation can run a job. A check raises ConfigError, or returns warnings for the operator."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterable, Set
 
-from padsum.coordinator.key_fit import capture_key_capacity
+import numpy as np
+
+from padsum.clock import get_monotonic_time
+from padsum.coordinator.key_fit import KeyCapacity, capture_key_capacity
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
 from padsum.learning.job import JobSpec
@@ -18,8 +22,10 @@ from padsum.protocol.log import JobSchedule
 from padsum.protocol.messages import BudgetReport
 from padsum.scheduling.admission import JobDemand
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import RATE_SETTLING_S
 
 MAX_LISTED_HOSPITAL_COUNT = 20
+RECHECK_INTERVAL_S = 1.0
 
 
 class Admission:
@@ -43,7 +49,7 @@ class Admission:
             notes.append(f"Of its {len(cohort_ids)} hospitals, {count} are connected and have the privacy budget.")
         self._starting_jobs[model.job_id] = model.progress
         if (key_warnings := await self._check_key(model.progress, schedule)) is None:
-            notes.append("No key link has reported its rate yet, so it is unknown whether the job fits.")
+            notes.append("The key links have not shown their rates yet, so it is unknown whether the job fits.")
         elif not key_warnings:
             count = sum(item.is_running for item in self._leader.state.jobs.values())
             notes.append(f"It fits the key links{f', beside {count} running' if count else ''}.")
@@ -80,18 +86,36 @@ class Admission:
         return list((served_jobs | self._starting_jobs).values())
 
     async def _check_key(self, progress: JobProgress, schedule: JobSchedule) -> list[str] | None:
-        """Return None if the links' capacity is unknown."""
+        """Return None if the links' capacity is unknown. While their rates settle, only a job that fits returns."""
         interval_s = self._settings.interval_s if schedule.interval_s is None else schedule.interval_s
+        deadline = get_monotonic_time() + RATE_SETTLING_S
+        while get_monotonic_time() < min(self._leader.stock.get_settling_time(), deadline):
+            with contextlib.suppress(ConfigError):
+                if (warnings := await self._check_capacity(progress, interval_s, ignores_bounds=True)) in ([], None):
+                    return warnings
+            await asyncio.sleep(RECHECK_INTERVAL_S)
+        return await self._check_capacity(progress, interval_s, ignores_bounds=False)
+
+    async def _check_capacity(
+        self, progress: JobProgress, interval_s: float, *, ignores_bounds: bool
+    ) -> list[str] | None:
+        """Unless it `ignores_bounds`, a rate that is only a lower bound causes no refusal and no warning."""
         # Each check counts the earlier ones, and parallel threads would only take the GIL from the leader.
         async with self._key_check_lock:
             if (capacity := capture_key_capacity(self._leader, self._policy, self._settings)) is None:
                 return None
-            other_demands = self._list_demands(progress.job_id)
-            demand, warning = await asyncio.to_thread(
-                capacity.check_fit, progress.job, interval_s, other_demands, progress
-            )
-            if demand is not None:
-                self._estimated_demands[progress.job_id] = demand
+            if ignores_bounds or not np.any(capacity.is_lower_bound):
+                return await self._check_fit(capacity, progress, interval_s)
+            with contextlib.suppress(ConfigError):
+                if not await self._check_fit(capacity, progress, interval_s):
+                    return []
+            return await self._check_fit(capacity.remove_lower_bounds(), progress, interval_s) or None
+
+    async def _check_fit(self, capacity: KeyCapacity, progress: JobProgress, interval_s: float) -> list[str]:
+        other_demands = self._list_demands(progress.job_id)
+        demand, warning = await asyncio.to_thread(capacity.check_fit, progress.job, interval_s, other_demands, progress)
+        if demand is not None:
+            self._estimated_demands[progress.job_id] = demand
         return [warning] if warning else []
 
     def _list_demands(self, excluded_job_id: str) -> list[JobDemand]:

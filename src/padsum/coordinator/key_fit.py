@@ -31,6 +31,8 @@ from padsum.scheduling.network import Floats, Mask
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
 
 LIFETIME_FACTORS = (1.5, 2, 3, 5, 10, 30, 100)
+# In bytes/s, above that of any key link.
+UNLIMITED_RATE = 1e9
 
 
 @dataclasses.dataclass(frozen=True)
@@ -48,6 +50,13 @@ class KeyCapacity:
     is_dead: Mask | bool = False
     # By position in `hospital_ids`, the part of `lifetime_s` that the hospital's key lives.
     lifetime_fractions: Floats | float = 1.0
+    # Like `rates`: where a link may generate more.
+    is_lower_bound: Mask | bool = False
+
+    def remove_lower_bounds(self) -> "KeyCapacity":
+        """Return the highest capacity that the links may have."""
+        rates = np.where(self.is_lower_bound, np.maximum(self.rates, UNLIMITED_RATE), self.rates)
+        return dataclasses.replace(self, rates=rates, is_lower_bound=False)
 
     def check_fit(
         self, job: JobSpec, interval_s: float, other_demands: Iterable[JobDemand], progress: JobProgress | None = None
@@ -162,4 +171,5 @@ def capture_key_capacity(leader: Leader, policy: Policy, settings: RoundSettings
         stock.select_split_links(hospital_ids, hub_count),
         stock.select_dead_links(hospital_ids, hub_count),
         np.divide(lifetimes_s, lifetime_s, out=np.ones(len(hospital_ids)), where=is_known),
+        stock.select_lower_bounds(hospital_ids, hub_count),
     )

@@ -317,11 +317,13 @@ class KeyClient:
         # Indexed by peer ID.
         size = max(peer_ids, default=0) + 1
         stock_bytes, rates, outgoing_bytes = np.zeros(size), np.zeros(size), np.full(size, np.nan)
+        is_lower_bound = np.zeros(size, np.bool_)
         for group, stock in zip(groups.values(), results, strict=True):
             if stock is not None:
                 indexes = np.array(group, np.intp)
                 stock_bytes[indexes], rates[indexes] = stock.stock_bytes, stock.rates
                 outgoing_bytes[indexes] = np.nan if stock.outgoing_bytes is None else stock.outgoing_bytes
+                is_lower_bound[indexes] = stock.is_lower_bound
                 self._totals.expired_bytes += stock.expired_bytes
                 group_bytes.update(stock.group_bytes)
         self._push_roster()
@@ -344,6 +346,7 @@ class KeyClient:
                 if (latency_s := source.latency_s) > SLOW_LATENCY_S
                 for peer_id in ids
             },
+            is_lower_bound[indexes] if self._buffered_links else None,
         )
 
     async def close(self) -> None:

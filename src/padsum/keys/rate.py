@@ -16,6 +16,8 @@ class RateEstimator:
         self.rate = 0.0
         # Whether a window with a draw has ended. Before that, a full pool shows no rate.
         self.has_sample = False
+        # Whether a window has shown the link's whole rate: its pool was neither saturated, nor possibly yet to start.
+        self.is_measured = False
         self._window_start: tuple[float, int] | None = None
         # Whether `rate` comes from the window in which the link may have started.
         self._is_lower_bound = False
@@ -56,6 +58,7 @@ class RateEstimator:
             if sample == 0 and self.rate and not is_saturated and self._gap_s < timeout_s:
                 return
             if sample >= (self.rate if is_saturated else 0):
+                self.is_measured |= sample > 0 and not is_saturated and bool(self.rate or start_stock_bytes)
                 weight, self._is_lower_bound = SMOOTHING if self.is_settled else 1.0, not self.rate
                 self.rate += weight * (sample - self.rate)
         self._peak_stock_bytes = max(self._peak_stock_bytes, stock_bytes)

@@ -22,6 +22,7 @@ class Stock(NamedTuple):
     # As in LinkStock.
     outgoing_bytes: NDArray[np.float64] | None = None
     group_bytes: Mapping[str, float] = {}
+    is_lower_bound: NDArray[np.bool_] | bool = False
 
 
 @dataclass

@@ -149,7 +149,9 @@ class StandardSource:
         pool_bytes[pool_bytes < MIN_BIAS_TEST_BYTES] = 0
         pool_bytes = np.minimum(pool_bytes - MAC_KEY_BYTES, pool_bytes * usable_fractions[:, None]).astype(np.int64)
         pool_bytes = np.maximum(pool_bytes, 0)
-        return Stock(pool_bytes.sum(axis=1), rates, outgoing_bytes=pool_bytes[:, 0].astype(np.float64))
+        is_lower_bound = np.array([key in self._peers and _has_hidden_rate(self._peers[key]) for key in peer_ids], bool)
+        outgoing_bytes = pool_bytes[:, 0].astype(np.float64)
+        return Stock(pool_bytes.sum(axis=1), rates, outgoing_bytes=outgoing_bytes, is_lower_bound=is_lower_bound)
 
     def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
         """Buffered key is usable while the device is unreachable."""
@@ -284,3 +286,8 @@ class StandardSource:
             for peer in self._peers.values():
                 if not peer.timer.estimator.rate:
                     peer.timer.restart_ramp(now)
+
+
+def _has_hidden_rate(peer: DevicePeer) -> bool:
+    """A full pool, and a device that generates key on request, show only the rate at which key is drawn."""
+    return not peer.is_grouped and (not peer.timer.estimator.is_measured or peer.hidden_stock.is_delivering)

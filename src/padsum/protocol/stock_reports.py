@@ -1,15 +1,18 @@
 """Converts between a hospital's view of its links and the StockReport message."""
 
 import numpy as np
+from msgspec import UNSET
 
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import StockReport
-from padsum.scheduling.network import Floats
+from padsum.scheduling.network import Floats, Mask
 from padsum.scheduling.stock import LinkStock
 
 _VALUE_TYPE = np.dtype("<f4")
 # Most reports of a federation with hubs have no link.
 _NO_VALUES = np.zeros(0)
+# An advisory value with one bit per link, in hexadecimal.
+_LOWER_BOUNDS_KEY = "rate_lower_bounds"
 
 
 def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, stock: LinkStock) -> StockReport:
@@ -17,6 +20,7 @@ def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, st
         b"" if values is None else np.asarray(values, _VALUE_TYPE).tobytes()
         for values in (stock.stock_bytes, stock.rates, stock.outgoing_bytes)
     )
+    bound_bits = b"" if stock.is_lower_bound is None else np.packbits(stock.is_lower_bound).tobytes()
     return StockReport(
         drawn_round_ids,
         roster_version,
@@ -30,6 +34,7 @@ def build_stock_report(drawn_round_ids: tuple[int, ...], roster_version: int, st
         dict(stock.group_bytes),
         stock.draw_limit_bytes_per_s,
         dict(stock.latencies_s),
+        advisory={_LOWER_BOUNDS_KEY: bound_bits.hex()} if any(bound_bits) else UNSET,
     )
 
 
@@ -49,7 +54,18 @@ def decode_stock_report(report: StockReport, link_count: int) -> LinkStock:
     if not all((np.isfinite(values) & (values >= 0)).all() for values in (stock_bytes, rates)):
         raise ProtocolError("the stock report has a negative or non-finite value")
     outgoing_bytes = _decode_values(report.outgoing_bytes, link_count) if report.outgoing_bytes else None
-    return stock._replace(stock_bytes=stock_bytes, rates=rates, outgoing_bytes=outgoing_bytes)
+    is_bound = _decode_lower_bounds(report, link_count)
+    return stock._replace(stock_bytes=stock_bytes, rates=rates, outgoing_bytes=outgoing_bytes, is_lower_bound=is_bound)
+
+
+def _decode_lower_bounds(report: StockReport, link_count: int) -> Mask | None:
+    if not report.advisory or not isinstance(text := report.advisory.get(_LOWER_BOUNDS_KEY), str):
+        return None
+    try:
+        bits = np.frombuffer(bytes.fromhex(text), np.uint8)
+    except ValueError:
+        return None
+    return np.unpackbits(bits, count=link_count) > 0 if len(bits) else None
 
 
 def _decode_values(data: bytes, link_count: int) -> Floats:

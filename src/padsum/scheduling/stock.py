@@ -34,6 +34,9 @@ MAX_KEY_BYTES = 1024
 CAPACITY_TOLERANCE = 0.1
 # Beside its size, a buffered pad takes at most this fraction of the required pad size, plus MAX_KEY_BYTES.
 MAX_OVERHEAD_FRACTION = 1 / 64
+# A buffered link's rate settles within this time of its first report, and of each doubling: both ends read their
+# devices twice at DRAW_INTERVAL_S, and report.
+RATE_SETTLING_S = 10.0
 
 
 class LinkStock(NamedTuple):
@@ -57,6 +60,8 @@ class LinkStock(NamedTuple):
     draw_limit_bytes_per_s: float | None = None
     # By peer ID, requested or not: the time of a key server's replies, if it exceeds SLOW_LATENCY_S.
     latencies_s: Mapping[int, float] = {}
+    # Where the link may generate more than `rates`.
+    is_lower_bound: Mask | None = None
 
 
 class _SavedLinks(msgspec.Struct, frozen=True, array_like=True):
@@ -106,6 +111,8 @@ class _ReportedLinks:
         self.decay_rates = np.zeros(len(peer_ids))
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
         self.peak_rates = np.zeros(len(peer_ids))
+        self.is_lower_bound = np.zeros(len(peer_ids), np.bool_)
+        self.rates_settle_at = -math.inf
         self.usages_s = np.zeros(len(peer_ids))
         # Whether `pool_bytes` is a measurement without debits, from which growth and decay can be derived.
         self.is_measured = False
@@ -145,6 +152,8 @@ class _ReportedLinks:
         self.capacity_bytes[exceeds_capacity | (rates == 0)] = np.inf
         if exceeds_capacity.any():
             self._saturation_s = min(2 * self._saturation_s, MAX_SATURATION_S)
+        if (is_split & ((rates > 2 * self.peak_rates) | math.isinf(self.reported_at))).any():
+            self.rates_settle_at = now + RATE_SETTLING_S
         self.peak_rates = np.maximum(self.peak_rates, rates)
         self.pool_bytes[:], self.rates[:], self.reported_at, self.is_measured = pool_bytes, rates, now, not debits
 
@@ -275,6 +284,7 @@ class StockTable:
             # A link in a group also stops growing while other links take the group's key, or while no round needs it.
             target_bytes = np.where(np.isfinite(self.groups.get_lowest_rates(hospital_id, peers)), 0.0, target_bytes)
         links.record_report(values, is_split, debits, target_bytes, now)
+        links.is_lower_bound[:] = stock.is_lower_bound is not None and stock.is_lower_bound[is_higher]
 
     def _expire_undrawn_rounds(self, hospital_id: int, now: float) -> None:
         """Delayed reports arrive in a burst. A hospital whose later ones still omit a round has missed its end."""
@@ -416,6 +426,16 @@ class StockTable:
         group_rates = np.column_stack([self.groups.get_lowest_rates(key, ids) for key in hospital_ids[:hub_count]])
         is_grouped = self.select_split_links(hospital_ids, hub_count) & np.isfinite(group_rates)
         return np.where(rates > 0, rates, np.where(is_grouped, group_rates, np.median(rates[rates > 0])))
+
+    def select_lower_bounds(self, hospital_ids: list[int], hub_count: int) -> Mask:
+        """Return where `get_peak_rates` has only a lower bound. A link without a rate is like most of the others."""
+        has_rate = self._collect_values(hospital_ids, hub_count, lambda links: links.peak_rates) > 0
+        is_bound = has_rate & (self._collect_values(hospital_ids, hub_count, lambda links: links.is_lower_bound) > 0)
+        return np.where(has_rate, is_bound, 2 * is_bound.sum() >= max(has_rate.sum(), 1))
+
+    def get_settling_time(self) -> float:
+        """Return the time until which the rates of buffered links may be first estimates, or yet to appear."""
+        return max((links.rates_settle_at for links in self._links_by_reporter.values()), default=-math.inf)
 
     def select_split_links(self, hospital_ids: list[int], hub_count: int) -> Mask:
         return self._collect_values(hospital_ids, hub_count, lambda links: links.is_split) > 0
