@@ -20,7 +20,22 @@ Ten other sites had no gap, one of them after a SIGKILL.
 
 **What no fix can show.** Restore the bundle and all data sets, and run `site sent` before the daemon. Every file then equals that of a site which has been stopped since the backup, and whose list is complete.
 
-**Open after the start.** The leader names only saved rounds with the site's update, of the jobs that it still serves. A site that has since sent only shares gets no gap.
-That is [not beyond a fix](../decisions/check-of-sent-records-and-trunks.md#the-three-proofs), but needs new state in the log. `test_old_record_has_a_gap_if_the_site_has_since_sent_only_shares` is the expected failure.
+## A site that has since sent only shares
 
-**Tests.** `tests/hospital/test_sent_copies.py`, and `test_old_record_has_a_gap_before_the_saved_rounds_that_the_leader_still_names`.
+**Cause.** The leader named only saved rounds with the site's update, of the jobs that it still serves. [A check](../decisions/check-of-sent-records-and-trunks.md#the-three-proofs) showed that this was not beyond a fix.
+
+**Fix.** The leader notes the highest round of which it has received each hospital's upload or response, and names it in the acceptance of a session. A site records a message before it sends it, so one whose record ends earlier writes a gap.
+From cluster version 2 on, each entry that ends a round has the changes as `sender_ids`, and the log's state keeps one round ID per hospital for later leaders.
+
+| Other option | Why not |
+|---|---|
+| The holders of each closed round, which the log already has | A holder that crashes or declines would get a false gap |
+| The holders whose responses were decoded | A slow spare holder is never among them |
+
+**On real processes.** A hub outside the job's cohort sent 13 shares. All nodes were killed, and its bundle and data set restored. It had one gap. The other 13 sites had none, also a hub that had been killed during the job.
+
+**Cost.** One or two bitmaps of the hospitals in each round's last entry, and about 4 bytes per hospital in each segment.
+
+**What it cannot show.** A message that has reached no leader, or only one that was replaced before the next round ended, or before cluster version 2. A lost round with a lower ID than a kept one shows only through the copies.
+
+**Tests.** `tests/hospital/test_sent_copies.py`, and those of the gap in `tests/hospital/test_sent_outcomes.py`.

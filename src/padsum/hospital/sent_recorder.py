@@ -72,6 +72,9 @@ class SentRecorder:
         self._last_stored_id = max((record.round_id for record in records), default=0)
         self._first_upload_id = math.inf
         self._restored_ids: set[int] = set()
+        # A leader that has masked data of a higher round shows that records are lost, also of shares.
+        self._max_round_id = self._last_stored_id
+        self._has_lost_records = False
         self._has_gap_record = bool(records) and records[-1].kind == "gap"
         self._appended_count = self._synced_count = 0
         self._sync_lock = asyncio.Lock()
@@ -137,10 +140,11 @@ class SentRecorder:
             check_writable(self._data_directory)
 
     def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
-        """Record the saved rounds that `message` lists this hospital in."""
+        """Record the saved rounds that `message` lists this hospital in, and a gap if it shows lost records."""
         ids_by_job: Mapping[str, Sequence[int]] = {}
         if isinstance(message, SessionAccepted):
             ids_by_job = message.included_round_ids
+            self._has_lost_records |= message.sent_round_id > self._max_round_id
         elif isinstance(message, JobAccepted):
             ids_by_job = {message.job_id: message.included_round_ids}
         elif isinstance(message, Publish | LogHead) and isinstance(body := message.entry.body, RoundSaved):
@@ -152,7 +156,7 @@ class SentRecorder:
                 elif self._last_stored_id < round_id < self._first_upload_id and round_id not in self._restored_ids:
                     self._restored_ids.add(round_id)
                     self._unrecorded_inclusions[round_id] = _RoundOrigin(job_id, 0, coordinator_id)
-        if self._restored_ids and not self._has_gap_record:
+        if (self._restored_ids or self._has_lost_records) and not self._has_gap_record:
             self._has_gap_record = self._append_record("gap", 0, _RoundOrigin("", 0, 0), b"")
             if not self._has_gap_record:
                 return
@@ -178,6 +182,7 @@ class SentRecorder:
             self._report_error(error)
             return False
         self.problem, self.totals, self._appended_count = "", totals, self._appended_count + 1
+        self._max_round_id = max(self._max_round_id, round_id)
         self._track_upload(record)
         return True
 

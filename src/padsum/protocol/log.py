@@ -82,7 +82,8 @@ class RoundSaved(BaseBody, frozen=True):
     `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
     `job_round_count` and `job_spent_cost` are the new model's `round_count` and `spent_cost`, and unset up to 0.3.0.
     `lost_key_bytes` is the key of earlier leaders' rounds that have no entry, if hospitals have reported any.
-    With `is_last`, the round finishes its job.
+    With `is_last`, the round finishes its job. `sender_ids` has the hospitals whose uploads or responses raise
+    `LogState.sent_round_ids`, by the round ID of those messages. It needs cluster version 2.
     """
 
     round_id: int
@@ -101,6 +102,7 @@ class RoundSaved(BaseBody, frozen=True):
     job_id: str = UNNAMED_JOB_ID
     spent_costs: dict[Split, Amount] | None = None
     is_last: bool = False
+    sender_ids: dict[int, Ids] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:
@@ -116,12 +118,13 @@ class RoundSaved(BaseBody, frozen=True):
 
 
 class RoundAbandoned(BaseBody, frozen=True):
-    """This is the only entry of a round that was never closed."""
+    """This is the only entry of a round that was never closed. `sender_ids` are as in RoundSaved."""
 
     round_id: int
     reason: str
     drawn_key_bytes: int = 0
     job_id: str = UNNAMED_JOB_ID
+    sender_ids: dict[int, Ids] | msgspec.UnsetType = msgspec.UNSET
 
 
 class JobChanged(BaseBody, frozen=True):
@@ -403,6 +406,8 @@ class LogState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     restrictions: dict[int, SignedRestrictions] | msgspec.UnsetType = msgspec.UNSET
     # The latest CostsArchived entry. `privacy_costs` lacks the jobs of that one and of its predecessors.
     archived_costs_index: int | msgspec.UnsetType = msgspec.UNSET
+    # By hospital ID, the highest round whose `sender_ids` have had it.
+    sent_round_ids: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def version(self) -> ModelVersion:

@@ -60,9 +60,9 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
         case RoundClosed():
             return _apply_closed_round(state, entry, body)
         case RoundSaved():
-            return _apply_saved_round(state, entry, body)
+            return _apply_saved_round(_add_senders(state, body), entry, body)
         case RoundAbandoned():
-            return _apply_abandoned_round(state, entry, body)
+            return _apply_abandoned_round(_add_senders(state, body), entry, body)
         case JobChanged():
             return _evict_closed_jobs(_apply_job_change(state, entry, body), body.job_id)
         case JobScheduled():
@@ -304,6 +304,15 @@ def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> Log
         import_ids=job.import_ids | import_ids if import_ids else job.import_ids,
     )
     return replace(_put_job(state, body.job_id, job), closed_round_count=state.closed_round_count + 1)
+
+
+def _add_senders(state: LogState, body: RoundSaved | RoundAbandoned) -> LogState:
+    if not body.sender_ids:
+        return state
+    round_ids = dict(state.sent_round_ids or {})
+    for round_id, hospital_ids in body.sender_ids.items():
+        round_ids |= {key: round_id for key in hospital_ids if round_id > round_ids.get(key, 0)}
+    return replace(state, sent_round_ids=round_ids)
 
 
 def _apply_abandoned_round(state: LogState, entry: Entry, body: RoundAbandoned) -> LogState:

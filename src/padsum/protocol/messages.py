@@ -278,8 +278,16 @@ class SessionAccepted(BaseMessage, frozen=True):
             if key.startswith(_INCLUSION_PREFIX)
         }
 
-    def add_included_round_ids(self, ids_by_job: Mapping[str, Iterable[int]]) -> "SessionAccepted":
+    @property
+    def sent_round_id(self) -> int:
+        """The highest round in which a leader has received this hospital's masked data, or 0. It is advisory."""
+        return value if isinstance(value := (self.advisory or {}).get("sent_round_id"), int) else 0
+
+    def add_round_ids(self, ids_by_job: Mapping[str, Iterable[int]], sent_round_id: int) -> "SessionAccepted":
+        """Set `included_round_ids` and `sent_round_id`."""
         advisory: AdvisoryValues = {_INCLUSION_PREFIX + key: " ".join(map(str, ids)) for key, ids in ids_by_job.items()}
+        if sent_round_id:
+            advisory["sent_round_id"] = sent_round_id
         return msgspec.structs.replace(self, advisory=advisory) if advisory else self
 
 

@@ -116,7 +116,8 @@ class Acceptor:
             for job_id, job in state.jobs.items()
             if job_id not in subscribed_ids and hospital_id in job.included_round_ids
         }
-        return Send([hospital_id], acceptance.add_included_round_ids(inclusions))
+        sent_round_id = self._shared.senders.get_round_id(hospital_id, state)
+        return Send([hospital_id], acceptance.add_round_ids(inclusions, sent_round_id))
 
     def _accept_session(self, session: Session, state: LogState) -> list[Effect]:
         hospital_id, session.is_accepted = session.hospital_id, True

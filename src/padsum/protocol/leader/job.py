@@ -503,6 +503,8 @@ class JobCoordinator:
             )
             cost = self.model.get_round_cost(round_.plan.encoding or b"")
             body = msgspec.structs.replace(body, import_ids=import_ids or msgspec.UNSET, cost=cost)
+        else:
+            body = msgspec.structs.replace(body, sender_ids=self._shared.senders.collect_unlogged_ids(state))
         return replace(effect, body=msgspec.structs.replace(body, job_id=self.job_id))
 
     def _update_states(self, now: float) -> None:

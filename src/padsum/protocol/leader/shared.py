@@ -10,6 +10,7 @@ from padsum.protocol.deadlines import DeadlineQueue
 from padsum.protocol.leader.effects import Effect
 from padsum.protocol.leader.health import HospitalHealth
 from padsum.protocol.leader.rounds import LeaderRound
+from padsum.protocol.leader.senders import SenderTracker
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.traffic import Traffic
 from padsum.protocol.leader.witnesses import HeadAnnouncer
@@ -38,6 +39,7 @@ class SharedState:
     job_deadlines: DeadlineQueue[str] = field(default_factory=DeadlineQueue)
     # Those of all CostsArchived entries, by job ID.
     archived_costs: dict[str, JobCosts] = field(default_factory=dict)
+    senders: SenderTracker = field(default_factory=SenderTracker)
 
     def get_all_costs(self, state: LogState) -> Mapping[str, JobCosts]:
         return ChainMap(state.privacy_costs.jobs, self.archived_costs)
