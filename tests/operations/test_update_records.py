@@ -83,6 +83,14 @@ async def test_unconfirmed_update_is_named_but_does_not_change_the_command(tmp_p
     assert command.endswith("--set=privacy.epsilon=4.0")
 
 
+async def test_false_report_does_not_hide_a_real_one_from_few_hospitals(tmp_path):
+    reports = {UpdatedBudget(1, 4.0, 1e-5), UpdatedBudget(2, 4.0, 1e-5), UpdatedBudget(7, 0.1, 1e-9)}
+    reply = ReportedUpdates(unconfirmed_budgets={*reports, UpdatedBudget(8, 100.0, 1e-3)})
+    *_, note, command = (await describe_continuation(tmp_path, MODEL, [reply])).splitlines()
+    assert note.endswith("add `--set=privacy.epsilon=4.0` or `--set=privacy.epsilon=0.1 --set=privacy.delta=1e-09`:")
+    assert "privacy" not in command.partition("--same-settings")[2]
+
+
 def test_hospital_reports_the_update_of_a_job_that_has_ended_in_the_queue(tmp_path):
     hospital = start_hospital(tmp_path, log := CostLog())
     hospital.record_update(MODEL.job_id, 1, PrivacySettings(epsilon=3.0))

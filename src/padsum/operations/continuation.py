@@ -95,10 +95,10 @@ async def _describe_new_job(
     if (latest := max(lost.budgets, default=None)) is not None:
         text += f"; the recovery has lost revision {latest.revision}"
         text += f", whose epsilon was {latest.epsilon:g}" * privacy.enabled
-    if (claimed := _find_lowered_values(replace(privacy, **lowered), lost.unconfirmed_budgets)) and privacy.enabled:
+    if (claims := _format_claims(replace(privacy, **lowered), lost.unconfirmed_budgets)) and privacy.enabled:
         text += (
             "; a report of a lost update with a lower budget comes from too few hospitals to be trusted: if an "
-            f"operator has made that update, add `{' '.join(_format_privacy_options(claimed))}`"
+            f"operator has made that update, add {' or '.join(claims)}"
         )
     if lost.silent_count and privacy.enabled:
         text += (
@@ -114,6 +114,12 @@ def _find_lowered_values(privacy: PrivacySettings, budgets: Collection[UpdatedBu
         for name in ("epsilon", "delta")
         if (value := min((getattr(item, name) for item in budgets), default=math.inf)) < getattr(privacy, name)
     }
+
+
+def _format_claims(privacy: PrivacySettings, budgets: Collection[UpdatedBudget]) -> list[str]:
+    """Return the options of each lower budget. The lowest may be false, and must not hide a real one."""
+    options = (" ".join(_format_privacy_options(_find_lowered_values(privacy, [item]))) for item in sorted(budgets))
+    return [f"`{text}`" for text in dict.fromkeys(options) if text]
 
 
 def _format_privacy_options(values: Mapping[str, float]) -> list[str]:
