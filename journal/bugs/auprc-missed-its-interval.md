@@ -43,7 +43,25 @@ Cells have the coverage and the mean width, from seeds that played no part in th
 
 **Cost.** A label takes 0.74 s instead of 0.49 s.
 
-**Open.** The last row. In 360 further reports, 0.98 of all intervals held, but only 46 were narrow enough to be shown, and 0.91 of those held. The misses were too high, for scores after a ReLU or a sigmoid.
-The likely cause is that an AUC which noise has raised gives a narrow interval. Symmetric intervals, or showing only those that would be narrow if symmetric, kept the same four misses among 11 shown.
+## A rare label under strong noise
+
+The last row stayed open at first. In 360 further reports, 0.98 of all intervals held, but only 46 were narrow enough to be shown, and 0.91 of those held. The misses were too high, for scores after a ReLU or a sigmoid.
+Symmetric intervals, or showing only those that would be narrow if symmetric, kept the same four misses among 11 shown.
+
+**Causes.** An interval was shown if it was narrow, and at this noise the narrow ones are the distorted ones. Of 34 reports after a ReLU, 32 held, and the other two were the only ones shown.
+The guess that noise had raised their AUC was wrong: it was too low in both. In a third such report, the prior for subtle positives had a weight of 0.91, and the three whose intervals held had 0.02 to 0.04, below the limit of 0.05.
+
+**Fix.** The measured scores no longer decide whether an AUPRC is shown. It is if, at the sum's noise and the assumed prevalence, no AUC's interval spans more than 0.39 of AUPRC for normal scores. So the shown intervals have the coverage of all.
+A prior now counts from a weight of 0.01. Cells have the coverage and the mean width, with 14 labels and a prevalence of 0.2.
+
+| Lowest weight | ReLU, 354 reports | Seven other distributions, 118 reports |
+|---|---|---|
+| 0.05 | 0.946, 0.42 | 0.983, 0.43 |
+| 0.02 | 0.975, 0.43 | 0.992, 0.45 |
+| **0.01** | 0.997, 0.44 | 0.992, 0.46 |
+| 0 | 1.000, 0.44 | 0.992, 0.46 |
+
+**Cost.** With 40 hospitals and 14 labels, no AUPRC is shown at a prevalence of 0.1, where 6% were; their intervals are 0.56 wide on average. Near the limit, a shown interval can be wider than 0.39.
+The reliability diagram shares the priors. Its bins are still chosen by their own widths.
 
 **Tests.** `tests/learning/final/test_precision.py`.

@@ -5,7 +5,6 @@ import pytest
 
 from benchmarks.auprc_coverage import measure_report
 from padsum.learning.calibration import LabelCalibration
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.mark.parametrize(("deviation", "max_width"), [(0.02, 0.1), (1.0, 0.35)], ids=["exact", "default_noise"])
@@ -31,8 +30,13 @@ def test_interval_holds_for_heavy_tails_under_the_noise_of_14_labels():
     assert sum(item is not None and item.low > expected for item, expected in results) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only intervals that noise has raised are narrow enough")
 def test_shown_intervals_hold_for_a_rare_label_with_ties_under_the_noise_of_14_labels():
     results = [measure_report("relu", 3.5, 0.1, np.random.default_rng(seed)) for seed in range(7000, 7020)]
-    with mark_known_issue():
-        assert all(item is None or item.low <= expected for item, expected in results)
+    assert all(item is None or item.low <= expected for item, expected in results)
+
+
+@pytest.mark.parametrize(("deviation", "prevalence"), [(3.5, 0.25), (1.0, 0.1)])
+def test_width_of_an_interval_does_not_decide_whether_it_is_shown(deviation, prevalence):
+    generator = np.random.default_rng(0)
+    results = [measure_report(name, deviation, prevalence, generator) for name in ("relu", "far", "cauchy", "normal")]
+    assert all(item is not None and item.low <= expected <= item.high for item, expected in results)

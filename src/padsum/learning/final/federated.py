@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
+from scipy import special  # type: ignore[import-untyped]
 
 from padsum.learning.calibration import OPERATING_POINT_NAMES, Calibration, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
@@ -17,9 +18,10 @@ from padsum.learning.final.metrics import (
     LabelAnalysis,
     LabelMetrics,
     build_roc,
+    compute_auprc,
 )
 from padsum.learning.final.precision import RocPosterior
-from padsum.learning.final.smoothing import SmoothCurves
+from padsum.learning.final.smoothing import SmoothCurves, build_curves
 from padsum.learning.final.statistic import FinalEvaluation
 
 _NORMAL_QUANTILE: Final = 1.96
@@ -29,6 +31,8 @@ _PSEUDO_PATIENT_COUNT: Final = 3
 _TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
 _BUMP_DEVIATION: Final = 0.2
 _GRID: Final = np.linspace(0, 1, 10_001)
+_REFERENCE_AUCS: Final = np.linspace(0.5, 0.99, 50)
+_REFERENCE_PROBITS: Final = np.linspace(-8, 8, 161)
 
 
 def compute_federated_metrics(
@@ -139,11 +143,13 @@ def _analyze_curves(
                 intervals[name] = rate.value, rate.low, rate.high
     intervals["auprc"] = _build_interval(*posterior.estimate_auprc(prevalence), counts)
     ratios = _estimate_ratios(analysis, posterior, prevalence, counts)
+    intervals |= ratios
+    widths = {name: high - low for name, (_, low, high) in intervals.items()}
+    if curves.auc is not None:
+        widths["auprc"] = _compute_auprc_spread(curves, prevalence)
     estimates: dict[str, Estimate | None] = {
-        name: Estimate(*np.clip([value, low, high], 0, 1).tolist())
-        if high - low <= _get_max_width(name, prevalence)
-        else None
-        for name, (value, low, high) in (intervals | ratios).items()
+        name: Estimate(*np.clip(interval, 0, 1).tolist()) if widths[name] <= _get_max_width(name, prevalence) else None
+        for name, interval in intervals.items()
     }
     estimates["prevalence"] = Estimate(prevalence, prevalence, prevalence)
     if curves.auc is not None:
@@ -153,6 +159,21 @@ def _analyze_curves(
     # The AUC and the shares have independent noise, so a free fit would contradict the printed AUC.
     roc = build_roc(SmoothCurves(curves, thresholds, _BUMP_DEVIATION, auc.value).get_mode())
     return replace(analysis.build_metrics(estimates, counts, prevalence), roc=roc)
+
+
+def _compute_auprc_spread(curves: NoisyCurves, prevalence: float) -> float:
+    """Return the widest range of AUPRCs that an AUC's interval can span at this noise, for normal scores.
+
+    It ignores the measured scores. Under strong noise, the narrow ones among the AUPRC's own intervals are those that
+    the noise has distorted, so a choice by their width would show mostly the misses.
+    """
+
+    def compute_normal_auprc(auc: float) -> float:
+        separation = np.sqrt(2) * special.ndtri(np.clip(auc, _GRID[1], _GRID[-2]))
+        return compute_auprc(build_curves(_REFERENCE_PROBITS + np.outer([0.5, -0.5], separation)), prevalence)
+
+    aucs = (_estimate_auc(curves, auc) for auc in _REFERENCE_AUCS)
+    return max(compute_normal_auprc(item.high) - compute_normal_auprc(item.low) for item in aucs)
 
 
 def _compute_linear_radii(

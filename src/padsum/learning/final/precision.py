@@ -42,7 +42,8 @@ _SHAPE_PRIORS: Final = (
     _ShapePrior(0.25, 0.4, 0.5, 0.25, slope_mean=1.0),  # Obvious positives beside subtle ones.
     _ShapePrior(0.2, 0.3, 0.8, 0.3),  # Any others.
 )
-_MIN_PLAUSIBLE_WEIGHT: Final = 0.05
+# With tied scores and strong noise, the priors that fit the true curve can have weights of only 0.02.
+_MIN_PLAUSIBLE_WEIGHT: Final = 0.01
 _DRAW_COUNT: Final = 250  # Per plausible shape.
 _SEPARATION_MEAN: Final = 1.5
 _SEPARATION_DEVIATION: Final = 1.5
