@@ -18,13 +18,21 @@ With coordinators of 0.5.0 and upgraded sites, all 12 refused the second count. 
 A site whose audit log no longer has a list of the job counts every ID so far, as before: it has the same files wherever the member was added, and a refusal would end all such jobs on an unchanged cohort.
 A lying leader gains nothing by that, since it can isolate a site as a dropout in any job without privacy.
 
-**Open with hubs.** An independent check, by a model, repeated that with 18 sites and 6 hubs. Only holders log a list, so only the hubs refused. The count went on with the others, and the two sums differed by 7 sites instead of 1.
-It needs a leader of 0.5.0. Three fixes were examined, and none was built:
+**With hubs.** An independent check, by a model, repeated that with 18 sites and 6 hubs. Only holders log a list, so only the hubs refused. The count went on with the others, and the two sums differed by 7 sites instead of 1.
+It needs a leader of 0.5.0. Three fixes were examined and rejected:
 
 | Option | Why not |
 |---|---|
 | Other files of a site | Its plans name only holders, its state has only the last log entry, and its status has the cohort's size in the current roster |
 | A site without a list assumes the bundle's roster | Every federation with hubs that has added a member before such a job could run no further one on the same cohort |
 | A refusing hub also declines to hold | A leader of 0.5.0 takes that for a failure of the hub, which would cost the other jobs their holders |
+
+**Fix with hubs.** The guess that such a site must know the earlier cohort was wrong: it only has to refuse while nobody else checks. A job of model format 7 was started after the commit of cluster version 2, so a leader has compared it with the log's rosters.
+A site without a list marks the IDs that neither its bundle nor a plan up to that job names, unless it has stored its latest roster before an upload to the job. It refuses a job of an earlier format that is close to any cohort which these IDs allow.
+The evidence is the roster file's time, which a copy or a later roster only raises, so an error causes a refusal that the commit ends.
+
+With 18 sites, 6 hubs and coordinators of 0.5.0, all 18 refused the second count. With the member added before the first count, it ran with all 19.
+
+**Cost.** Between a site's upgrade and the commit, such a site also refuses an equal cohort if a member was added before the earlier job, and its roster file was written again after it. The message names the commit. The site's own ledger has one more field, `first_unproven_id`.
 
 **Tests.** `tests/hospital/test_earlier_cohorts.py`, `test_change_of_the_roster_changes_the_cohort_of_the_next_job` and `test_default_cohort_of_an_earlier_release_has_every_id_until_the_upgrade`.

@@ -1,38 +1,48 @@
 """A site knows the members of a job without privacy that 0.5.0 has run, also if one was added before the upgrade."""
 
 import contextlib
+import os
+import time
 
 import pytest
 
 from padsum.audit.log import open_audit_log
-from padsum.config.nodes import load_hospital_config, read_latest_roster
+from padsum.config.nodes import ROSTER_FILE_NAME, load_hospital_config, read_latest_roster
 from padsum.events import ListConfirmed, PlanAccepted
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.jobs import HospitalJobs
 from padsum.hospital.ledger_copies import open_ledger
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_roster
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.cohorts import Membership
+from padsum.learning.model import create_model
 from padsum.learning.privacy.accounts import JobAccount
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.settings import LearningSettings
 from padsum.protocol.round_messages import Upload
 from tests.support.cluster import run_padsum
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from tests.support.learning import NO_PRIVACY, build_job
 
 JOB_ID, ROUND_ID = "ab", 2
 
 
-def find_cohort_ids(config, events):
+def complete_ledger(config, events, roster_delay_s=0.0):
+    """Return the job's cohort. The roster with a 13th member arrives `roster_delay_s` after the upload."""
     (ledger := open_ledger(config)).merge_accounts({JOB_ID: JobAccount("closed", is_unprotected=True)})
     ledger.store_changes()
     (site := Site(config)).sent.record_message(0, Upload(ROUND_ID, None, b""), b"frame", JOB_ID)
     directory = config.bundle_directory.parent
     run_padsum("member", "add", directory, "--offline")
     write_roster(config.data_directory, load_hospital_config(directory / "hospital-12").signed_roster)
+    os.utime(config.data_directory / ROSTER_FILE_NAME, (time.time() + roster_delay_s,) * 2)
     with contextlib.closing(open_audit_log(config.audit_directory, None)) as audit_log:
         for event in events:
             audit_log.record(event)
         with contextlib.closing(HospitalJobs(config, audit_log, HospitalEnvironment(), site, lambda: None)) as jobs:
             jobs.set_roster(read_latest_roster(config).roster)
             (budget := jobs._learning.budget).synchronize_costs({})
+            budget.ledger.flush()
             return budget.ledger.get_account(JOB_ID).cohort_ids
 
 
@@ -48,12 +58,34 @@ def find_cohort_ids(config, events):
 )
 def test_cohort_has_the_members_that_the_site_had_seen_at_the_job(config, lists_by_round, expected_count):
     events = [ListConfirmed(round_id, b"", tuple(hospital_ids)) for round_id, hospital_ids in lists_by_round.items()]
-    assert find_cohort_ids(config, events) == tuple(range(expected_count))
+    assert complete_ledger(config, events) == tuple(range(expected_count))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a holder has the lists in its audit log")
-def test_site_that_is_no_hub_omits_a_member_that_was_added_after_the_job(config):
-    plan = PlanAccepted(ROUND_ID, b"", "striped", 1, 11, tuple(range(1, 7)), 1, 1, job_id=JOB_ID)
-    cohort_ids = find_cohort_ids(config, [plan])
-    with mark_known_issue():
-        assert cohort_ids == tuple(range(12))
+def check_next_job(config, cluster_version, roster_delay_s=0.0, holder_ids=range(1, 7), **fields):
+    """The site is no hub, and checks the job with the ledger that it has stored."""
+    plan = PlanAccepted(ROUND_ID, b"", "striped", 1, 11, tuple(holder_ids), 1, 1, job_id=JOB_ID)
+    complete_ledger(config, [plan], roster_delay_s)
+    budget = HospitalBudget(LearningSettings(), config.data_directory, 0, open_ledger(config))
+    budget.membership = Membership(frozenset(range(13)), 13)
+    model = create_model(build_job(privacy=NO_PRIVACY, **fields), cluster_version=cluster_version)
+    budget.check_admission(model.progress)
+
+
+@pytest.mark.parametrize("fields", [{}, {"hospital_ids": tuple(range(13))}])
+def test_site_that_is_no_hub_refuses_if_a_member_may_have_been_added_after_the_job(config, fields):
+    with pytest.raises(JobRefusedError, match="from hospital_id=12 on may have been added"):
+        check_next_job(config, 1, roster_delay_s=60.0, **fields)
+
+
+@pytest.mark.parametrize(
+    ("cluster_version", "roster_delay_s", "holder_ids"),
+    [
+        pytest.param(1, -60.0, range(1, 7), id="added before the job"),
+        pytest.param(1, 60.0, range(7, 13), id="a holder of the job"),
+        pytest.param(2, 60.0, range(1, 7), id="checked by the leader"),
+    ],
+)
+def test_site_that_is_no_hub_admits_a_cohort_that_is_known_to_be_equal(
+    config, cluster_version, roster_delay_s, holder_ids
+):
+    check_next_job(config, cluster_version, roster_delay_s, holder_ids)

@@ -49,7 +49,9 @@ class _CopyWriter:
         with self._lock:
             # A new field would keep 0.5.0 from reading the copy.
             jobs = {
-                key: replace(item, assumed_budget=None, updated_budget=None, statistic_cost=None)
+                key: replace(
+                    item, assumed_budget=None, updated_budget=None, statistic_cost=None, first_unproven_id=None
+                )
                 for key, item in ledger.accounts.items()
             }
             if (copy := replace(self.copy, jobs=jobs)) == self.copy:

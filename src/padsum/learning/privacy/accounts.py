@@ -68,7 +68,8 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     `assumed_budget` is that of the site's own limit per job, or 0 if it permits jobs without privacy. It stands in for
     the budget of an uncertain job of which nothing else is known. `updated_budget` is that of the latest signed update
     that the site has seen, which a recovery may take from the log. `statistic_cost` is what the feature statistic had
-    cost at the first reservation for training. A data set's copy has none of the three.
+    cost at the first reservation for training. The members of `cohort_ids` from `first_unproven_id` on may have been
+    added after the job, which 0.5.0 has not recorded. A data set's copy has none of the four.
     """
 
     state: AccountState = "seen"
@@ -87,6 +88,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     assumed_budget: Amount | None = None
     updated_budget: UpdatedBudget | None = None
     statistic_cost: Amount | None = None
+    first_unproven_id: Count | None = None
 
     @property
     def lacks_settings(self) -> bool:
@@ -232,6 +234,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
             max((item for item in (self.assumed_budget, other.assumed_budget) if item is not None), default=None),
             max(filter(None, (self.updated_budget, other.updated_budget)), default=None),
             min((item for item in (self.statistic_cost, other.statistic_cost) if item is not None), default=None),
+            max(filter(None, (self.first_unproven_id, other.first_unproven_id)), default=None),
         )
 
     def _get_charged_selections(self) -> dict[str, PatientSelection]:

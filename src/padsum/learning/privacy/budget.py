@@ -471,6 +471,18 @@ class HospitalBudget:
                     f"the cohort of job_id={job_id}, which has no privacy either; the two jobs' sums could reveal "
                     f"their updates, so use the same cohort, or one that differs by {MIN_HONEST_PARTICIPANTS} or more"
                 )
+            # A job of format 7 has passed the check of a leader that knows the earlier job's members from the log.
+            if account.first_unproven_id is not None and progress.format_version < 7:
+                cohorts = (
+                    {key for key in other_ids if key < end} for end in other_ids if end >= account.first_unproven_id
+                )
+                if any(0 < len(cohort_ids ^ item) < MIN_HONEST_PARTICIPANTS for item in cohorts):
+                    raise JobRefusedError(
+                        f"job.privacy.enabled=false, and the members from hospital_id={account.first_unproven_id} on "
+                        f"may have been added after job_id={job_id}, which has no privacy either; the two jobs' sums "
+                        "could reveal their updates, so start the job again after `padsum cluster-version --commit`, "
+                        "when the leader checks that"
+                    )
 
     def list_admissions(self, progress: JobProgress, scope: Scope) -> list[str]:
         """Return the IDs of the selections under which the job may go on. Each later admission has counted them."""
