@@ -1,12 +1,19 @@
-# A save awaits too few witnesses if there are few hubs (open)
+# A save awaited too few witnesses if there were few hubs
 
 **Found** by an [independent check](../decisions/check-of-the-witness-limits.md) of a proof that had made it a limit, by a model.
 
 **Symptom.** Of 40 scripted hospitals, 8 were hubs, and a round needed 10. The participants did not get the closed round's entry, and the round was saved with 8 witnesses.
-The other 32 exceed the quorum of 31, and could verify a snapshot that lacks the round. [An earlier check](../decisions/check-of-closed-round-witnesses.md) showed that on real processes.
+The other 32 exceed the quorum of 31, and could verify a snapshot that lacks the round.
 
-**Cause.** The save awaits only the holders' writes of that entry. Hospitals outside the list get no entry before the save.
+On real processes, with 12 hospitals and four hubs, three were cut off after their upload. The round was saved, and the coordinators were killed before its `Publish` and started from snapshots.
+Those three verified the old log, which took `job pause`.
 
-**Fix.** None was implemented, for lack of time. The save could await the writes of any `min_participants` members, which needs a new acknowledgment, and so a cluster version.
+**Cause.** The save awaited only the responses that decode the sum, each of which follows its holder's write of the entry. Those can be fewer than `min_participants`:
+with few hubs, but also without any, since spare holders need not respond.
 
-**Test.** The expected failure `test_min_participants_hospitals_witness_a_round_before_its_save_if_its_participants_are_cut_off` in `tests/protocol/test_large_rosters.py`.
+**Fix.** From cluster version 2 on, the save [awaits the writes of any `min_participants` members](../decisions/save-quorum.md).
+
+**Result.** The same case on real processes saved nothing for 40 s, and the status named the missing witness. The round was published 0.5 s after one of the three was reachable again,
+and that hospital then vetoed the snapshots (one run each before and after).
+
+**Tests.** `tests/protocol/test_close_witnesses.py`, whose first test was the expected failure, and `test_holder_stores_the_closed_round_before_it_responds` in `tests/simulation/test_witness_quorum.py`.

@@ -20,7 +20,7 @@ Each replica checks that the costs equal those in its state, so none can fall. A
 a site without its ledger would count too little. No replica could join such a log before, either.
 
 **What remains.** The costs of jobs that a recovery has ended stay in the state, since later entries can raise them. So does the index of each job's prune, at 22 bytes per job:
-replication needs it to decide which old blobs a replica must hold, before any application runs. Moving it would make a copy of the log depend on entries that it has not yet copied; that was not built.
+replication needs it to decide which old blobs a replica must hold, before any application runs. Moving it would make a copy of the log depend on entries that it has not yet copied; that was not built, and [two simpler attempts failed](../decisions/prune-indexes-in-the-state.md).
 `test_state_does_not_grow_with_pruned_jobs` is an expected failure.
 
 **Tests.** `test_state_does_not_grow_with_ended_jobs`, `tests/coordinator/test_cost_archive.py`, `tests/protocol/test_archived_costs.py`, and `tests/released/test_ended_jobs.py` on segments that 0.5.0 has written.

@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-import pytest
-
 from padsum.events import RoundOpenCommitted
 from padsum.protocol import log
 from padsum.protocol.messages import LogHead
@@ -11,7 +9,6 @@ from padsum.protocol.round_messages import Abandon, Response, Upload
 from padsum.scheduling.spreading import OpeningSpreader
 from tests.protocol.jobs import JobScript
 from tests.protocol.scripting import POLICY
-from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 
 class HubScript(JobScript):
@@ -60,25 +57,6 @@ def test_all_participants_without_pads_witness_a_round_before_it_is_saved():
     witnesses = [script.hospitals[key].build_witness().entry for key in entry.body.participant_ids]
     assert len(witnesses) > POLICY.min_participants
     assert all(witness.index >= entry.index for witness in witnesses)
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a save awaits no witness but the holders")
-def test_min_participants_hospitals_witness_a_round_before_its_save_if_its_participants_are_cut_off():
-    """Otherwise the others are a quorum for a snapshot without the round. Those outside the cohort stay connected."""
-
-    class FewHubsScript(JobScript):
-        hospital_count, hub_count = 40, POLICY.min_participants - 2
-
-    script, cohort_ids = FewHubsScript(), range(14, 30)
-    script.start_job("a", cohort_ids)
-    script.delay_messages(LogHead, cohort_ids)
-    script.run_until(lambda: script.get_bodies(log.RoundSaved))
-    close_index = next(entry.index for entry in script.entries if isinstance(entry.body, log.RoundClosed))
-    entries = [hospital.build_witness().entry for hospital in script.hospitals]
-    witness_count = sum(entry is not None and entry.index >= close_index for entry in entries)
-    assert witness_count
-    with mark_known_issue():
-        assert witness_count >= POLICY.min_participants
 
 
 def test_only_hubs_and_the_cohort_hear_of_an_abandoned_round():

@@ -11,6 +11,7 @@ from padsum.coordinator.requests import ChangeRoster, SetJobStatus
 from padsum.hospital import disk_writer
 from padsum.hospital.state import read_state
 from padsum.masking.policy import Policy
+from padsum.protocol.leader.close_witnesses import CloseWitnesses
 from padsum.protocol.roster import Member, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
@@ -281,8 +282,13 @@ def test_replacement_of_absent_hospitals_needs_no_operator():
 
 
 @pytest.mark.parametrize("disk_latency_s", [0.001, 0.2])
-def test_holder_stores_the_closed_round_before_it_responds(disk_latency_s, monkeypatch):
+@pytest.mark.parametrize("reply_type", ["Response", "CloseStored"])
+def test_holder_stores_the_closed_round_before_it_responds(disk_latency_s, reply_type, monkeypatch):
     """After a crash before `Publish`, nothing else shows that a snapshot may lack a saved round."""
+    if reply_type == "CloseStored":
+        # Every hospital is then asked for an acknowledgement at the close.
+        monkeypatch.setattr(CloseWitnesses, "record_response", lambda *_: None)
+        monkeypatch.setattr(CloseWitnesses, "send_entry", CloseWitnesses._request_storage)
     simulation = Simulation(0, hospital_count=12, aggregator_node_count=0)
     observe_message, close_indexes, index_pairs = simulation.checker.observe_message, {}, []
 
@@ -290,7 +296,7 @@ def test_holder_stores_the_closed_round_before_it_responds(disk_latency_s, monke
         observe_message(sender, recipient, message)
         if message["type"] == "Close":
             close_indexes[message["round_id"]] = message["entry"]["index"]
-        elif message["type"] == "Response":
+        elif message["type"] == reply_type:
             witness = read_state(DiskPath(sender, "data")).witness
             index_pairs.append((witness.index, close_indexes[message["round_id"]]))
 

@@ -119,6 +119,20 @@ class Response(BaseMessage, frozen=True):
     payload: bytes
 
 
+class StoreClose(BaseMessage, frozen=True):
+    """A committed RoundClosed entry, for any member to store and acknowledge. It needs cluster version 2."""
+
+    round_id: int
+    entry: Entry
+
+
+class CloseStored(BaseMessage, frozen=True):
+    """Answers a StoreClose once that entry, or a later one, is on the hospital's disk."""
+
+    round_id: int
+    entry_hash: Annotated[bytes, msgspec.Meta(max_length=32)]
+
+
 class Abandon(BaseMessage, frozen=True):
     round_id: int
     job_id: JobId
@@ -136,8 +150,8 @@ class Decline(BaseMessage, frozen=True):
     failed_peer_ids: PeerIds = ()
 
 
-HospitalRoundMessage = Upload | Acknowledge | Confirm | Reject | Response | Decline
-LeaderRoundMessage = Manifests | Close | Unmask
+HospitalRoundMessage = Upload | Acknowledge | Confirm | Reject | Response | CloseStored | Decline
+LeaderRoundMessage = Manifests | Close | Unmask | StoreClose
 
 
 def truncate_text(text: object) -> str:

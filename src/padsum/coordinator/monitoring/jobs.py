@@ -112,6 +112,8 @@ def build_report(status: FederationStatus, state: LogState, leader: Leader | Non
 def _describe_wait(status: FederationStatus, leader: Leader, now: float) -> tuple[str, str]:
     if leader.storage_problem:
         return "replication", leader.storage_problem
+    if (oldest := leader.get_job(status.job_id).round) and (count := oldest.missing_witness_count):
+        return "round", f"round {oldest.plan.round_id} is saved once {count} more hospitals have stored its close"
     if rounds := [item for item in status.active_rounds if item.job_id == status.job_id]:
         return "round", ", ".join(f"round {item.round_id} is {item.phase}" for item in rounds)
     if status.job_state is None:

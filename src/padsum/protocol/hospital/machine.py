@@ -86,10 +86,12 @@ from padsum.protocol.round_messages import (
     Abandon,
     Acknowledge,
     Close,
+    CloseStored,
     Decline,
     LeaderRoundMessage,
     Manifests,
     Open,
+    StoreClose,
     Unmask,
     Upload,
     truncate_text,
@@ -407,6 +409,9 @@ class Hospital:
                     self._check_saved_list(body)
                     self._end_round(body.job_id, body.round_id)
                 self._effects.append(self._durable.persist_witness(entry))
+            case StoreClose(round_id, entry):
+                acknowledgement = Send(CloseStored(round_id, entry.entry_hash))
+                self._effects.append(replace(self._durable.persist_witness(entry), dependents=(acknowledgement,)))
             case Abandon(round_id):
                 self._end_round(job_id, round_id)
                 # The round may have been lost with a key server, so the leader waits for new reports.

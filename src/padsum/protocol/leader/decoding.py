@@ -82,8 +82,6 @@ class Decoder:
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
         self.confirmer_ids = plan.get_recording_ids(self.participant_ids).union(plan.layout.holder_ids)
-        # No witness acknowledges the entry, so all get it in case some are cut off. Confirmers get Close instead.
-        self.witness_ids = set(self.participant_ids) - self.confirmer_ids
         self.has_quorum = False
         self._responses: dict[int, Segmented] = {}
         # By holder ID. They count as answers until they are found wrong.
@@ -192,6 +190,11 @@ class Decoder:
 
     def can_decode(self) -> bool:
         return self._scheme.can_unmask(self.participant_ids, self._responses.keys())
+
+    def can_decode_with_fewer(self, response_count: int) -> bool:
+        """Return whether fewer than `response_count` responses may suffice."""
+        responder_ids = sorted(self._responder_ids)[: max(response_count - 1, 0)]
+        return self._scheme.can_unmask(self.participant_ids, responder_ids)
 
     def decode_sum(self) -> DecodedSum:
         """Raise ChecksumError unless the result is the exact sum. Requires `can_decode`."""

@@ -143,9 +143,8 @@ class JobCoordinator:
             self.lateness.start_intervals(max(min(due_at, now), self.scheduler.due_at))
         effects: list[Effect] = []
         for entry, round_ in zip(job.closed_entries, self.rounds.values(), strict=True):
-            if (plan := round_.plan).round_id in masked_sums:
-                member_ids = self._sessions.select_planned_ids(plan)
-                effects += round_.start_unmasking(entry, masked_sums[plan.round_id], member_ids, now)
+            if (round_id := round_.plan.round_id) in masked_sums:
+                effects += self._start_unmasking(round_, entry, masked_sums[round_id], now)
         return effects
 
     def check_consistency(self, state: LogState, ended_round_id: int | None = None) -> None:
@@ -320,9 +319,7 @@ class JobCoordinator:
         self.rounds[cast(RoundClosed | RoundSaved | RoundAbandoned, entry.body).round_id].has_pending_effect = False
         match body := entry.body:
             case RoundClosed(round_id):
-                round_ = self.rounds[round_id]
-                member_ids = self._sessions.select_planned_ids(round_.plan)
-                return round_.start_unmasking(entry, commit.blobs[0], member_ids, now)
+                return self._start_unmasking(self.rounds[round_id], entry, commit.blobs[0], now)
             case RoundSaved(round_id, participant_ids):
                 self.round_duration_s = now - self.rounds[round_id].started_at
                 effects = self._end_round(round_id, Publish(entry, commit.blobs[0]), now)
@@ -339,8 +336,8 @@ class JobCoordinator:
             case _:
                 raise InvariantError(f"entry index={entry.index} was not requested by this leader")
 
-    def poll(self, state: LogState, now: float) -> list[Effect]:
-        """Advance the active rounds, and set the time of the next poll."""
+    def poll(self, state: LogState, now: float, is_draining: bool) -> list[Effect]:
+        """Advance the active rounds, and set the time of the next poll. With `is_draining`, a change awaits them."""
         if self.model_problem and (failed_round := self.round) is not None:
             failed_round.abort(self.model_problem)
             return self._issue_effects(self._start_ending(state), state)
@@ -348,6 +345,7 @@ class JobCoordinator:
         effects: list[Effect] = []
         deadline, may_close = math.inf, True
         for round_ in self.rounds.values():
+            round_.limit_witness_wait(is_draining, now)
             effects += round_.poll(now, may_close)
             may_close &= round_.closed_phase is not None
             deadline = min(deadline, round_.deadline)
@@ -441,6 +439,9 @@ class JobCoordinator:
 
     def _start_calculation(self, calculation: Calculate) -> None:
         self._shared.deferred_effects.append(CalculateForJob(calculation.compute, calculation.finish, self.job_id))
+
+    def _start_unmasking(self, round_: LeaderRound, entry: Entry, masked_sum: bytes, now: float) -> list[Effect]:
+        return round_.start_unmasking(entry, masked_sum, self._sessions, self._shared.policy.min_participants, now)
 
     def _start_ending(self, state: LogState) -> list[Effect]:
         if self.history is None or (oldest_round := self.round) is None:

@@ -3,11 +3,11 @@
 import math
 from collections.abc import Collection
 
+from padsum.protocol.leader.close_witnesses import CloseWitnesses
 from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.messages import LogHead
 from padsum.protocol.round_messages import Confirm, Reject, Response
 from padsum.scheduling.readiness import OVERDUE_FACTOR
 
@@ -26,6 +26,7 @@ class ClosedRound:
     def __init__(
         self,
         decoder: Decoder,
+        witnesses: CloseWitnesses,
         timing: Timing,
         expires_at: float,
         idle_timeout_s: float,
@@ -33,6 +34,7 @@ class ClosedRound:
         now: float,
     ) -> None:
         self.decoder = decoder
+        self.witnesses = witnesses
         self.deadline = self._progressed_at = self._closed_at = now
         self._timing = timing
         self._expires_at = expires_at
@@ -49,8 +51,7 @@ class ClosedRound:
 
     def add_members(self, member_ids: Collection[int]) -> list[Effect]:
         """Return the messages so far, for members that are connected with the boot nonce of the plan."""
-        witness_ids, close = self.decoder.witness_ids.intersection(member_ids), self.decoder.close_message
-        heads: list[Effect] = [Send(tuple(sorted(witness_ids)), LogHead(close.entry))] if witness_ids else []
+        heads, close = self.witnesses.send_entry(member_ids), self.decoder.close_message
         if not (confirmer_ids := self.decoder.confirmer_ids.intersection(member_ids)):
             return heads
         self._connected_ids |= confirmer_ids
@@ -73,6 +74,7 @@ class ClosedRound:
 
     def handle_response(self, holder_id: int, message: Response, now: float) -> None:
         self.decoder.add_response(holder_id, message)
+        self.witnesses.record_response(holder_id)
         self.response_durations_s.setdefault(holder_id, (now - self._closed_at) * (holder_id in self._transferring_ids))
 
     def record_loss(self, observations: RoundObservations, collusion_threshold: int, now: float) -> None:
