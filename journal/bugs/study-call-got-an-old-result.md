@@ -9,6 +9,6 @@ A count that had been interrupted also answered a call after a hospital's remova
 
 **Fix.** The start's own record stays locked until the call has its result, and the model is read once. A finished study answers a repetition only for four days, and while its cohort has the same members.
 
-**Rejected.** The cohort in the record's name: a removal during the wait would start a second job beside the first. A site's new import cannot be seen, hence the age.
+**Rejected.** The cohort in the record's name: a removal during the wait would start a second job beside the first. A site's new import [could not be seen then](repeated-study-misses-a-new-import.md), hence the age.
 
 **Tests.** The last two in `tests/operations/test_repeated_start.py`.

@@ -8,12 +8,14 @@ import numpy as np
 import pytest
 
 from padsum import api
+from padsum.api.calls import call_coordinators
+from padsum.datasets.dataset import read_manifest
 from padsum.errors import ConfigError
 from padsum.learning.calibration import LabelCalibration
 from padsum.learning.head import BuiltinHead
 from padsum.learning.weights import Weights
 from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
-from tests.support.known_issues import KnownIssueError, mark_known_issue
+from tests.support.waiting import wait_until
 
 COHORT = f"hospital_ids={list(range(11))}"
 
@@ -90,17 +92,22 @@ def test_plugin_is_evaluated_only_if_the_caller_names_it(federation, tmp_path):
     assert "--trainer" in run_padsum("job", "evaluate", federation, path, expected_exit_code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="sites do not report when they have imported anew")
 def test_count_after_a_new_import_gets_no_result_of_an_interrupted_one(tmp_path):
-    with start_cluster(tmp_path, {"job": None, "rounds": {"interval_s": 0}}) as cluster:
-        data_directory = cluster.directory.parent / "dataset"
-        count_cases = partial(api.count_cases, cluster.directory, data_directory, report_warning=print)
+    def interrupt_count():
         with mock.patch("padsum.api.study.wait_for_report", side_effect=TimeoutError), pytest.raises(TimeoutError):
             count_cases()
         api.wait_for_job(cluster.directory)
-        write_dataset(data_directory, 20)
-        count_cases(min_cases=31)  # All sites have answered from the new import.
+
+    with start_cluster(tmp_path, {"job": None, "rounds": {"interval_s": 0}}) as cluster:
+        data_directory = cluster.directory.parent / "dataset"
+        count_cases = partial(api.count_cases, cluster.directory, data_directory, report_warning=print)
+        interrupt_count()
         count_cases()
-        job_count = len(api.list_jobs(cluster.directory))
-    with mark_known_issue():
-        assert job_count == 3
+        assert len(api.list_jobs(cluster.directory)) == 1
+        interrupt_count()
+        write_dataset(data_directory, 20)
+        revisions = [{"default": read_manifest(data_directory).revision}] * 12
+        get_status = partial(call_coordinators, cluster.directory, lambda client: client.get_status(job_id="any"))
+        wait_until(lambda: list(get_status().dataset_revisions.values()) == revisions, "all sites have the import")
+        count_cases()
+        assert len(api.list_jobs(cluster.directory)) == 3

@@ -43,6 +43,10 @@ class LocalClient(OperatorClient):
         super().__init__(config)
         self._control, self.starts, self.has_sent, self.may_reply = control, [], asyncio.Event(), asyncio.Event()
         self.may_reply.set()
+        self.status = mock.Mock(dataset_revisions={}, read_import_ids={})
+
+    async def get_status(self, **_):
+        return self.status
 
     @property
     def jobs(self):
@@ -282,4 +286,39 @@ async def test_finished_study_answers_no_call_much_later_or_for_another_cohort(
         client.get_rounds = mock.AsyncMock(return_value=[requests.RoundInfo(1, 2, time.time() - age_s, (), 0, None)])
         current_roster = replace(roster, hospitals=roster.hospitals[: 11 if has_removal else None])
         client.get_roster = mock.AsyncMock(side_effect=lambda index=None: roster if index else current_roster)
+        assert (await start_job(client, job, None, print)).number == expected_number
+
+
+@pytest.mark.parametrize(
+    ("first", "read", "current", "expected_number"),
+    [
+        pytest.param("a", ("a.token",), "a", 1, id="same import"),
+        pytest.param("a", ("a",), "b", 2, id="new import"),
+        pytest.param("a", ("b",), "b", 1, id="import before the round"),
+        pytest.param("a", ("a", "b"), "b", 2, id="import between two rounds"),
+        pytest.param("a", (), "a", 1, id="refusal"),
+        pytest.param("a", (), "b", 2, id="import after a refusal"),
+        pytest.param("", (), "b", 2, id="first import"),
+        pytest.param("", ("a",), "", 1, id="release 0.5.0"),
+    ],
+)
+async def test_finished_study_answers_no_call_after_a_new_import(config, first, read, current, expected_number):
+    """Hospital 11 is not in the cohort, and the job does not read the data set "other"."""
+
+    def set_revisions(revision, unread_revision):
+        own_revisions = {"other": unread_revision} | ({"default": revision} if revision else {})
+        client.status.dataset_revisions = {0: own_revisions, 11: {"default": unread_revision}}
+
+    job = replace(build_count_job(build_job(), {}), hospital_ids=tuple(range(11)))
+    async with run_term(MemoryLog()) as control:
+        client = LocalClient(config, control)
+        set_revisions(first, "x")
+        await client.start_and_interrupt(job)
+        await client.starts[0]
+        (info,) = await client.list_jobs()
+        info = replace(info, round_count=1, planned_round_count=1, roster_indexes=(1,))
+        client.list_jobs = mock.AsyncMock(return_value=[info])
+        client.get_rounds = mock.AsyncMock(return_value=[requests.RoundInfo(1, 2, time.time(), (), 0, None)])
+        set_revisions(current, "y")
+        client.status.read_import_ids = {0: read} if read else {}
         assert (await start_job(client, job, None, print)).number == expected_number

@@ -91,6 +91,7 @@ def create_learning_site(*_):
         settings=LearningSettings(),
         budget=SimpleNamespace(synchronize_costs=ignore_call, build_report=lambda: BudgetReport(1.0)),
         plugins=SimpleNamespace(retain_jobs=ignore_call),
+        datasets={},
         trust=None,
         set_trust=ignore_call,
         close=ignore_call,

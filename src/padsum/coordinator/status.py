@@ -189,6 +189,10 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     limiting_groups: tuple[GroupStatus, ...] = ()
     link_problems: tuple[LinkProblem, ...] = ()
     links: tuple[LinkStatus, ...] = ()
+    # By hospital ID, if the request names a job: the imports that this job has read, while the log's state has them,
+    # and the revisions of the data sets that each connected hospital has now, by name.
+    read_import_ids: dict[int, tuple[str, ...]] = {}
+    dataset_revisions: dict[int, dict[str, str]] = {}
 
     @property
     def job_state(self) -> str | None:

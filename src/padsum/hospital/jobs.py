@@ -7,6 +7,8 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import cast
 
+from msgspec import structs
+
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import SiteSettings, get_dataset_directories
 from padsum.errors import PadsumError
@@ -158,7 +160,8 @@ class HospitalJobs:
         return self.has_hung_write() or (self._site is not None and self._site.sent.is_slow)
 
     def build_budget_report(self) -> BudgetReport:
-        return self._learning.budget.build_report()
+        revisions = {name: dataset.revision for name, dataset in self._learning.datasets.items()}
+        return structs.replace(self._learning.budget.build_report(), dataset_revisions=revisions)
 
     def set_roster(self, roster: Roster) -> None:
         """It may revoke a job's signer, or change its cohort."""

@@ -48,7 +48,7 @@ from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import Weights, load_weights
 from padsum.operations.client import LEADER_RETRY_S, REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.results import fetch_progress
-from padsum.operations.study_jobs import check_measurable, is_outdated_study
+from padsum.operations.study_jobs import check_measurable, is_outdated_study, record_imports
 from padsum.operations.submissions import reserve_job_id
 from padsum.operations.update_records import record_update
 from padsum.protocol.errors import ProtocolError
@@ -95,10 +95,13 @@ async def start_job(
         return confirm_submission(await send_job(generate_job_id()), contextlib.ExitStack())
     while True:
         with contextlib.ExitStack() as stack:
-            job_id, is_repeated = stack.enter_context(reserve_job_id(client.config, job, weights, report_warning))
-            if not is_repeated:
+            reservation = stack.enter_context(reserve_job_id(client.config, job, weights, report_warning))
+            job_id = reservation.job_id
+            if not reservation.is_repeated:
+                await record_imports(client, job, reservation)
                 return confirm_submission(await send_job(job_id), stack)
             if (info := await _find_job(client, job_id, 0)) is None:
+                await record_imports(client, job, reservation)
                 try:
                     return confirm_submission(await send_job(job_id), stack)
                 except JobStateError as error:
@@ -106,7 +109,7 @@ async def start_job(
                         raise
                 # The leader knows the ID from a commit that is in progress, or from a log that a recovery has lost.
                 info = await _find_job(client, job_id, REQUEST_TIMEOUT_S)
-            if info is not None and info.status != "stopped" and not await is_outdated_study(client, job, info):
+            if info and info.status != "stopped" and not await is_outdated_study(client, job, info, reservation):
                 report_warning(f"An interrupted command has already started this job as number {info.number}.")
                 stored = await client.get_model(None, info.number)
                 model = await asyncio.to_thread(load_model, stored.model)

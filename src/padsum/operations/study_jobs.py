@@ -2,6 +2,7 @@
 
 import math
 import time
+from contextlib import suppress
 from typing import Final
 
 from msgspec.structs import replace
@@ -18,10 +19,12 @@ from padsum.learning.plugins.prediction import check_trainer_path
 from padsum.learning.privacy.accounting import calibrate_budget, compute_epsilon
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
-from padsum.operations.client import OperatorClient
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.job_list import fetch_remaining_progress
+from padsum.operations.submissions import JobReservation
+from padsum.protocol.costs import get_import_revision
 
-# A repeated call gets the result of an interrupted one after a long weekend. Later, the sites may have other records.
+# A repeated call gets the result of an interrupted one after a long weekend. Not every site reports a new import.
 MAX_RESULT_AGE_S: Final = 4 * 86_400
 # These decide a model's scores.
 _MODEL_KEYS: Final = (
@@ -66,15 +69,40 @@ def build_count_job(example_job: JobSpec, settings: Table) -> JobSpec:
     return replace(job, labels=tuple(map(normalize_name, job.labels)))
 
 
-async def is_outdated_study(client: OperatorClient, job: JobSpec, info: JobInfo) -> bool:
-    """Return whether the result of the study `info`, which has the settings `job`, is old or of other hospitals."""
+async def record_imports(client: OperatorClient, job: JobSpec, reservation: JobReservation) -> None:
+    """Store the hospitals' imports before a study's start. The log will have only those of its participants."""
+    if job.kind != "training":
+        with suppress(CoordinatorsUnavailableError):
+            reservation.store_revisions(_select_revisions(await client.get_status(job_id=reservation.job_id), job))
+
+
+def _select_revisions(status: FederationStatus, job: JobSpec) -> dict[int, str]:
+    """Return the revision of the job's data set, or an empty string, for each connected hospital of its cohort."""
+    return {
+        key: revisions.get(job.dataset, "")
+        for key, revisions in status.dataset_revisions.items()
+        if job.hospital_ids is None or key in job.hospital_ids
+    }
+
+
+async def _has_new_import(client: OperatorClient, job: JobSpec, reservation: JobReservation) -> bool:
+    """Compare each hospital's import with those that the study has read there, or else with that at its start."""
+    status = await client.get_status(job_id=reservation.job_id)
+    earlier = {key: {revision} for key, revision in reservation.load_revisions().items()}
+    earlier |= {key: set(map(get_import_revision, ids)) for key, ids in status.read_import_ids.items()}
+    return any(item and earlier.get(key, {item}) != {item} for key, item in _select_revisions(status, job).items())
+
+
+async def is_outdated_study(client: OperatorClient, job: JobSpec, info: JobInfo, reservation: JobReservation) -> bool:
+    """Return whether the result of `info`, a study with the settings `job`, is old or of other hospitals or imports."""
     if job.kind == "training" or not info.is_finished:
         return False
     rounds = await client.get_rounds(1, info.version_index + 1, info.number)
     if not rounds or time.time() - rounds[0].wall_time > MAX_RESULT_AGE_S:
         return True
     earlier_ids, current_ids = [(await client.get_roster(key)).hospital_ids for key in (info.roster_indexes[-1], None)]
-    return any(job.hospital_ids is None or key in job.hospital_ids for key in earlier_ids ^ current_ids)
+    has_other_cohort = any(job.hospital_ids is None or key in job.hospital_ids for key in earlier_ids ^ current_ids)
+    return has_other_cohort or await _has_new_import(client, job, reservation)
 
 
 async def fetch_example_job(client: OperatorClient) -> JobSpec:

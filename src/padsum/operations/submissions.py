@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from padsum.config.nodes import OperatorConfig, check_bundle_owner
 from padsum.coordinator.requests import JobStateError
 from padsum.errors import ConfigError
@@ -16,13 +18,28 @@ from padsum.learning.weights import Weights
 from padsum.protocol.signing import compute_digest, encode_canonically
 from padsum.storage import create_directory, sync_directory
 
-# Holds an empty file DIGEST.JOB_ID for each start, which its command keeps locked.
+# Holds a file DIGEST.JOB_ID for each start, which its command keeps locked. Only that of a study has content.
 SUBMISSIONS_DIRECTORY_NAME = "unconfirmed-jobs"
 
 
 class JobReservation(NamedTuple):
     job_id: str
     is_repeated: bool = False
+    path: Path | None = None
+
+    def store_revisions(self, revisions: dict[int, str]) -> None:
+        """Record each hospital's import, in place, so that the file stays locked."""
+        if self.path is not None:
+            with contextlib.suppress(OSError), self.path.open("wb") as file:
+                file.write(msgspec.json.encode(revisions))
+                file.flush()
+                os.fsync(file.fileno())
+
+    def load_revisions(self) -> dict[int, str]:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            if self.path is not None:
+                return msgspec.json.decode(self.path.read_bytes(), type=dict[int, str])
+        return {}
 
 
 @contextlib.contextmanager
@@ -48,7 +65,7 @@ def reserve_job_id(
             yield JobReservation(new_id)
             return
         try:
-            yield JobReservation(path.suffix[1:], earlier_path is not None)
+            yield JobReservation(path.suffix[1:], earlier_path is not None, path)
         except (ConfigError, JobStateError):
             if earlier_path is None:
                 path.unlink(missing_ok=True)

@@ -352,7 +352,8 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     `lost_budgets` has the latest accepted revision and the highest admitted budget of each job that a recovery ended,
     and of each offered one that has an account at the hospital and no costs in the log. If the hospital knows that one
     only from offers, `offered_revisions` has its highest revision instead, or None after its stop.
-    `updated_budgets` has the latest update that it has seen of any of those jobs. Release 0.5.0 ignores the last two.
+    `updated_budgets` has the latest update that it has seen of any of those jobs.
+    `dataset_revisions` has the random revision of each loaded data set, by name. Release 0.5.0 ignores the last three.
     """
 
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
@@ -362,6 +363,7 @@ class BudgetReport(msgspec.Struct, frozen=True, array_like=True):
     lost_budgets: dict[JobId, tuple[Offset, Amount]] = {}
     offered_revisions: dict[JobId, Offset | None] = {}
     updated_budgets: dict[JobId, UpdatedBudget] = {}
+    dataset_revisions: dict[Text, Text] = {}
 
     @property
     def highest_cost(self) -> float:

@@ -19,6 +19,7 @@ from padsum.coordinator.status import ActiveRound, FederationStatus, HospitalSta
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath.routes import LARGE_ROSTER_SIZE
 from padsum.datapath.status import AggregatorStatus
+from padsum.protocol.costs import JobCosts
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
 from padsum.scheduling.decisions import Wait, WaitCause
@@ -67,6 +68,12 @@ class StatusBuilder:
                 self._cached = key, now + REUSE_FACTOR * (now - started_at), statuses
             statuses = self._cached[2]
         status = statuses[job_id if job_id is not None and job_id in statuses else choose_default_job(state)]
+        if term is not None and job_id is not None:
+            status = replace(
+                status,
+                read_import_ids=state.privacy_costs.jobs.get(job_id, JobCosts()).import_ids,
+                dataset_revisions={key: item.dataset_revisions for key, item in term.leader.sessions.budgets.items()},
+            )
         if term is None or not include_links:
             return status
         return replace(status, links=tuple(term.leader.stock.get_links(get_monotonic_time())))
