@@ -61,6 +61,8 @@ A prior now counts from a weight of 0.01. Cells have the coverage and the mean w
 | **0.01** | 0.997, 0.44 | 0.992, 0.46 |
 | 0 | 1.000, 0.44 | 0.992, 0.46 |
 
+In 513 further reports from all eight distributions, with a noise and a prevalence near the limit, 503 AUPRCs were shown, and 501 of their intervals held. They were 0.46 wide on average.
+
 **Cost.** With 40 hospitals and 14 labels, no AUPRC is shown at a prevalence of 0.1, where 6% were; their intervals are 0.56 wide on average. Near the limit, a shown interval can be wider than 0.39.
 The reliability diagram shares the priors. Its bins are still chosen by their own widths.
 
