@@ -146,6 +146,8 @@ def _describe_hospital(
     lag_count = 0 if report is None else job.subscriptions.count_lag(report)
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
         problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
+    if session is not None and job.health.is_disk_too_slow(member.member_id, now):
+        problems.append("its disk is slow and it has missed a list, so rounds do without it if they can")
     # A failed disk also delays the uploads, but no timeout helps then.
     has_working_disk = member.member_id not in leader.health.reported_penalties
     if session is not None and has_working_disk and (upload_s := job.scheduler.get_slow_upload(member.member_id)):

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from typing import Annotated, TypeAlias
 
@@ -26,6 +26,8 @@ LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
 # A holder that has cost several closed rounds is tried again after a number of periods that doubles, up to this.
 MAX_AVOIDED_PERIOD_COUNT = 16
+# A hospital with a slow disk that has missed a graph's list is avoided for this multiple of that round's delay.
+SLOW_DISK_AVOIDANCE_FACTOR = 8
 # When more of a round's members fail, they share a cause, such as a key server, and none is penalized.
 COMMON_CAUSE_FRACTION = 0.5
 
@@ -156,7 +158,7 @@ class HospitalHealth(_Penalties):
         self.link_penalties: dict[Link, Penalty] = {}
         # The connected hospitals that have reported that they can send no response.
         self.reported_penalties: dict[int, Penalty] = {}
-        self._slow_disk_ids: set[int] = set()
+        self.slow_disk_ids: set[int] = set()
 
     def get_suspended_ids(self, now: float) -> set[int]:
         return super().get_suspended_ids(now) | self.reported_penalties.keys()
@@ -170,8 +172,8 @@ class HospitalHealth(_Penalties):
 
     def record_disk_speed(self, hospital_id: int, is_slow: bool) -> bool:
         """Return whether the hospital's disk has just recovered."""
-        was_slow = hospital_id in self._slow_disk_ids
-        (self._slow_disk_ids.add if is_slow else self._slow_disk_ids.discard)(hospital_id)
+        was_slow = hospital_id in self.slow_disk_ids
+        (self.slow_disk_ids.add if is_slow else self.slow_disk_ids.discard)(hospital_id)
         return was_slow and not is_slow
 
     def get_blocked_links(self, now: float) -> set[Link]:
@@ -231,12 +233,31 @@ class JobHealth(_Penalties):
         super().__init__()
         self.shared = shared
         self.suspects = SuspectSearch(seed)
+        # By ID of a hospital that has missed its last graph's list: until when it is avoided if its disk is slow.
+        self._unlisted_until: dict[int, float] = {}
 
     def get_suspended_ids(self, now: float) -> set[int]:
         return super().get_suspended_ids(now) | self.shared.get_suspended_ids(now)
 
     def get_avoided_ids(self, now: float) -> set[int]:
-        return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.avoided_until}
+        penalized_ids = {key for key, penalty in self.hospital_penalties.items() if now < penalty.avoided_until}
+        return penalized_ids | {key for key in self.shared.slow_disk_ids if self.is_disk_too_slow(key, now)}
+
+    def is_disk_too_slow(self, hospital_id: int, now: float) -> bool:
+        return hospital_id in self.shared.slow_disk_ids and now < self._unlisted_until.get(hospital_id, -math.inf)
+
+    def record_graph_list(
+        self, contributor_ids: Iterable[int], participant_ids: Set[int], delay_s: float, now: float
+    ) -> None:
+        """Senders of buffered pads await each planned hospital's fsync, in vain if it then misses the list.
+
+        `delay_s` is the time by which the round has exceeded the job's interval, or 0.
+        """
+        for hospital_id in contributor_ids:
+            if hospital_id in participant_ids:
+                self._unlisted_until.pop(hospital_id, None)
+            else:
+                self._unlisted_until[hospital_id] = now + SLOW_DISK_AVOIDANCE_FACTOR * delay_s
 
     def end_suspension(self, hospital_id: int, now: float) -> None:
         """The likely cause of the hospital's failures has ended. If it fails again, it serves each full suspension."""

@@ -526,5 +526,9 @@ class JobCoordinator:
         events = self.health.record_observations(round_.observations, now, self.timing.period_s)
         if round_.open_phase is not None and round_.closed_phase is not None:
             self.timing.record_responses(round_.plan.task.length, round_.closed_phase.response_durations_s)
+            if (layout := round_.plan.layout).scheme == "graph":
+                listed_ids = set(round_.closed_phase.decoder.participant_ids)
+                delay_s = max(now - round_.started_at - self.timing.settings.interval_s, 0.0)
+                self.health.record_graph_list(layout.contributor_ids, listed_ids, delay_s, now)
         self._ended_rounds.add_round(round_, now)
         return [*self._publisher.publish_outcome(round_.plan, outcome), *map(RecordEvent, events)]
