@@ -18,6 +18,8 @@ from padsum.protocol.key_messages import USAGE_WINDOW_S, BufferDemand
 PAD_MARGIN_FACTOR = 1.1
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
+# Key with less usable time cannot await the link's next refill and its offer.
+LAST_REPLACEMENT_S = DRAW_INTERVAL_S + 0.5
 
 _NO_DEMAND = BufferDemand()
 
@@ -92,8 +94,8 @@ class DevicePeer:
         first_bytes = max(demand.target_bytes, self.recent_pads[0][1])
         return max(sum([size_bytes for _, size_bytes in self.recent_pads]) - first_bytes, demand.margin_bytes)
 
-    def count_missing_bytes(self, now: float) -> int:
-        """Return how much key to draw now."""
+    def count_missing_bytes(self, now: float, max_replaced_bytes: float = math.inf) -> int:
+        """Return how much key to draw now. Key that can await the next refill is replaced up to `max_replaced_bytes`."""
         link, site_demand, demand = self.link, self.site_demand, self.demand
         if site_demand.buffers is None or not (link.is_accepting and link.can_offer(now)):
             return 0
@@ -109,9 +111,19 @@ class DevicePeer:
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(link.rate_bytes_per_s, 1.0)
         lifetime_s = site_demand.min_lifetime_s + min(refill_s, (link.lifetime_s - site_demand.min_lifetime_s) / 4)
         missing_bytes = max(target_bytes - link.count_outgoing_bytes(lifetime_s, now), 0)
+        if missing_bytes > max_replaced_bytes:
+            last_lifetime_s = min(site_demand.min_lifetime_s + LAST_REPLACEMENT_S, lifetime_s)
+            missing_bytes = int(max(target_bytes - link.count_outgoing_bytes(last_lifetime_s, now), max_replaced_bytes))
         # A buffer that can spare it waits for a whole request, which costs little more than a request for one key.
         request_bytes = self.key_bytes * self.status.max_key_per_request if self.status and missing_bytes else 0
         return 0 if missing_bytes < request_bytes <= margin_bytes / 2 else missing_bytes
+
+    def count_spare_bytes(self, status: DeviceStatus) -> float:
+        """Return the stock that a group's other links do not need, if each finds the key of its own interval."""
+        if not self.is_grouped or status.is_full or self.hidden_stock.is_delivering:
+            return math.inf
+        reserved_bytes = min(DRAW_INTERVAL_S * self.demand.group_bytes_per_s, status.capacity_bytes / 2)
+        return max(status.stock_bytes - reserved_bytes, 0.0)
 
     def get_fill_fraction(self, now: float) -> float:
         """Return the buffered part of the target. Without a target it is 0."""

@@ -117,7 +117,8 @@ class Refiller:
         if status is None:
             return None
         now, key_bytes, demand = get_monotonic_time(), peer.key_bytes, peer.demand
-        missing_count = int(min(-(-peer.count_missing_bytes(now) // key_bytes), max(peer.allowed_bytes, 0) / key_bytes))
+        missing_bytes = peer.count_missing_bytes(now, peer.count_spare_bytes(status))
+        missing_count = int(min(-(-missing_bytes // key_bytes), max(peer.allowed_bytes, 0) / key_bytes))
         blind_count = 0 if self._device.drain_pools else peer.hidden_stock.count_keys(status, peer.timer.estimator, now)
         is_serial = peer.link.drop_detector.is_serial(now)
         max_count = min(status.max_key_per_request, MAX_OFFER_KEY_COUNT) if is_serial else MAX_OFFER_KEY_COUNT
