@@ -54,3 +54,15 @@ async def test_recorder_notices_that_a_slow_disk_has_recovered_without_another_m
     await wait_until_async(lambda: not recorder.is_slow)
     assert (tmp_path / SENT_LOG_FILE_NAME).read_bytes() == content
     task.cancel()
+
+
+async def test_slow_write_of_another_file_has_the_disk_probed(tmp_path, monkeypatch):
+    times = [0.0]
+    monkeypatch.setattr(sent_recorder, "PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(sent_recorder, "get_monotonic_time", lambda: times[-1])
+    monkeypatch.setattr(sent_recorder, "sync_timestamp", lambda _: times.append(times[-1] + 3))
+    recorder = SentRecorder(tmp_path, 0)
+    task = asyncio.create_task(recorder.run())
+    recorder.observe_write(3.0)
+    await wait_until_async(lambda: recorder.is_slow)
+    task.cancel()

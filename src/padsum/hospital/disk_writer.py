@@ -40,8 +40,13 @@ class DiskWriter:
         self._write_started_at = math.inf
 
     @property
+    def write_duration_s(self) -> float:
+        """How long the write in progress has taken, or 0."""
+        return max(get_monotonic_time() - self._write_started_at, 0.0)
+
+    @property
     def is_hung(self) -> bool:
-        return get_monotonic_time() >= self._write_started_at + HUNG_WRITE_S
+        return self.write_duration_s >= HUNG_WRITE_S
 
     def persist_state(self, effect: Persist) -> None:
         if self._state is None:

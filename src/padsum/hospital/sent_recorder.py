@@ -36,12 +36,13 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
+from padsum.storage import HUNG_WRITE_S
 from padsum.system_errors import describe_error
 
 # Other jobs' records may lie between an upload and its outcome.
 _RECENT_RECORD_COUNT = 2 * MAX_ACTIVE_ROUND_COUNT * MAX_JOB_COUNT
 # A disk whose fsync has taken this long counts as failed, until that returns.
-SYNC_TIMEOUT_S = 10.0
+SYNC_TIMEOUT_S = HUNG_WRITE_S
 # A slower fsync can outlast the leader's wait for a response.
 SLOW_SYNC_S = 1.0
 PROBE_INTERVAL_S = 1.0
@@ -94,6 +95,11 @@ class SentRecorder:
     @property
     def is_slow(self) -> bool:
         return self._was_slow or get_monotonic_time() > self._sync_started_at + SLOW_SYNC_S
+
+    def observe_write(self, duration_s: float) -> None:
+        """Another file's write has taken `duration_s`. A site whose updates are never ready in time syncs no record."""
+        if duration_s > SLOW_SYNC_S:
+            self._needs_probe.set()
 
     async def run(self) -> None:
         """Probe the disk while it fails or is slow, since the site may then be in no plan. Run until cancelled."""
