@@ -19,6 +19,8 @@
 which the verdict then no longer calls dead. The status names holders outside a cohort, and advises no longer timeout for a failed disk. The wait for the hubs' reports is no shortage until they are overdue.
 Both reports use existing fields, which 0.5.0 accepts.
 
+On real processes, the first case then lost only the four rounds that were active, and named both hubs. With three hung hubs, the status was critical and named them. The second case lost no round, and named the disk.
+
 A first version timed the writes in `SeenKeyIds`, which the simulation replaces. Timing them at the caller covers the queue too.
 
 **Cost.** With over 5 s per fsync, a hospital is left out for the last seconds of each write of its state.

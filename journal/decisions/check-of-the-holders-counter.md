@@ -23,7 +23,7 @@ In none of 17 runs did a daemon stop as resumed or log a traceback, and `padsum 
 
 **Fixed:** [a full disk started call turns](../bugs/full-disk-started-call-turns.md).
 
-**Open: in `graph`, a spare site's slow disk seems to cost more rounds than before.** One of 13 sites had the fault:
+**[Since fixed](../bugs/slow-disk-delayed-a-graph.md): in `graph`, a spare site's slow disk seems to cost more rounds than before.** One of 13 sites had the fault:
 
 | Fault | Before | With grants, without the holder's check | Now |
 |---|---|---|---|
@@ -33,7 +33,7 @@ In none of 17 runs did a daemon stop as resumed or log a traceback, and `padsum 
 | 2 s per fsync for 50 s | Not run | 12 | 12 |
 
 The rounds never stopped, and the drop to 3 did not repeat. The likely cause, by reading: a grant follows the holder's fsync, and in `graph` a sender awaits a slow holder for up to a quarter of the round's timeout, also if the round can spare it.
-A lower limit could stop a graph that needs a slow site again, so none was tried. There is no expected failure yet: in the simulation, the senders' waits with and without that rule overlapped (at most 3.0 s and 2.2 s).
+A lower limit could stop a graph that needs a slow site again, so none was tried. No expected failure was added: in the simulation, the senders' waits with and without that rule overlapped (at most 3.0 s and 2.2 s).
 
 **Leads, not followed.**
 

@@ -20,7 +20,7 @@ Each had 18 hospitals and prunes. P1 to P7 held in all three.
 | 72 | 848c7aff | 4 hubs, standard key calls, 4 KB/s | 118, 22 | The checker failed it, since the unpaced job saved nothing for 236 s. Apart from the faults, it waited for key that late paced jobs took, as [the rules](../../docs/rounds.md) say |
 | 72 | 007ee7ec | The same with 24 KB/s, and 215 s of faults instead of 300 | 254, 33 | Passed. No job waited for over 39 s |
 
-In the second, no round was saved for 34 s during a shrink, and the status then said that a key server "cannot supply the rounds within its limits". That was not examined.
+In the second, no round was saved for 34 s during a shrink, and the status then said that a key server "cannot supply the rounds within its limits". That [did not repeat](two-delays-without-a-bug.md).
 
 ## Fixes
 

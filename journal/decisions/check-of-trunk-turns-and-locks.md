@@ -12,7 +12,7 @@ Twelve hospitals had key that is usable for 21 s, and a trunk of 40 KB/s. No his
 | Four unpaced jobs, 170 s, with an unplanned loss of the leader | 2, 1, 4 and 14 rounds |
 | Three paced jobs that need about 75% of the trunk, twice | 11 of 12 intervals were on time in each run |
 | Paced jobs at 10 s and 60 s beside two large unpaced ones, and a killed leader | 21 of 24 and 4 of 4 intervals. The unpaced jobs saved 4 and 2 rounds in 240 s |
-| Three jobs under a site limit of 20 KB/s, 170 s, twice | 4, 4 and 3 rounds. In the run whose processes stalled, 0, 1 and 2, which is not explained further |
+| Three jobs under a site limit of 20 KB/s, 170 s, twice | 4, 4 and 3 rounds. In the run whose processes stalled, 0, 1 and 2, which is [fixed](../bugs/early-replacement-starved-a-link.md) |
 | The graph scheme | Three small jobs ran. Large ones [saved no round](../bugs/graph-round-buffered-both-directions.md), which is fixed |
 | "generate no key" near the limit | [Fixed](../bugs/status-repeated-an-old-shortage.md). It still appears before the first rates, and appeared in single samples of three runs, whose cause was not traced |
 | A job that starts with the links | [It can be refused](../bugs/first-rate-refused-a-job-on-a-trunk.md), which is a known issue |

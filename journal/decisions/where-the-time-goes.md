@@ -57,4 +57,4 @@ I did not separate the causes of the last phase's tail; dropouts that reconnect 
 A round's latency lies in the coordinators: 2.6 s from the last masking to the list, and 1.8 s from the last response to the save. They never sleep, and get a core only half of the time, so separate machines would shorten those steps.
 
 **A second run,** with 1,000 hospitals, gave 1,260,000 updates per hour, 5.74 s from opening to save, and nearly the same parts of the time, but only 1.4% of disk time at a hospital.
-In both, the first round was abandoned because too few holders had its pads, and the longest gap was 11 and 15 s. I did not trace that.
+In both, the first round was abandoned because too few holders had its pads, and the longest gap was 11 and 15 s. The likely cause is [key calls that timed out](two-delays-without-a-bug.md).
