@@ -95,7 +95,7 @@ class DevicePeer:
         return max(sum([size_bytes for _, size_bytes in self.recent_pads]) - first_bytes, demand.margin_bytes)
 
     def count_missing_bytes(self, now: float, max_replaced_bytes: float = math.inf) -> int:
-        """Return how much key to draw now. Key that can await the next refill is replaced up to `max_replaced_bytes`."""
+        """Return how much key to draw now. `max_replaced_bytes` limits that which could await the next refill."""
         link, site_demand, demand = self.link, self.site_demand, self.demand
         if site_demand.buffers is None or not (link.is_accepting and link.can_offer(now)):
             return 0
