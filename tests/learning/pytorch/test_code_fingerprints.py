@@ -68,6 +68,17 @@ def test_site_refuses_other_code_with_the_same_tensors(transform):
         load_at_site(job, partial(create_module, transform=transform))
 
 
+def test_loss_on_probabilities_is_accepted_and_compared():
+    def create_model(context, weight=1.0):
+        head = nn.Sequential(nn.Linear(context.feature_count, 1), nn.Sigmoid())
+        return TorchModel(head, lambda scores, targets: weight * nn.functional.binary_cross_entropy(scores, targets))
+
+    job, _ = start_job(JOB, create_model)
+    assert load_at_site(job, create_model) == job.tensors
+    with pytest.raises(TrainerError, match="loss differs"):
+        load_at_site(job, partial(create_model, weight=1.1))
+
+
 @pytest.mark.parametrize("build_loss", [build_weighted_loss, build_scaled_loss])
 def test_only_a_private_training_job_needs_the_same_loss_everywhere(build_loss):
     factory, other_factory = (partial(create_module, loss=build_loss(weight)) for weight in (1.2, 1.21))

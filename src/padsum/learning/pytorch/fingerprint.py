@@ -144,9 +144,16 @@ def compute_loss_fingerprint(loss: Callable[[Tensor, Tensor], Tensor], label_cou
     shape = _LOSS_ROW_COUNT, 1, label_count
     all_logits, all_targets = _MAX_LOSS_LOGIT * _draw_uniform("logits", shape), _draw_uniform("targets", shape) > 0
     compute_gradient = torch.func.grad(lambda logits, targets: loss(logits, targets.float()).sum())
-    with torch.random.fork_rng():
-        torch.manual_seed(0)
-        return _project_rows("loss", list(map(compute_gradient, all_logits, all_targets)))
+
+    def project_gradients(all_scores: Tensor) -> tuple[float, ...]:
+        with torch.random.fork_rng():
+            torch.manual_seed(0)
+            return _project_rows("loss", list(map(compute_gradient, all_scores, all_targets)))
+
+    try:
+        return project_gradients(all_logits)
+    except (RuntimeError, ValueError):  # A loss such as BCELoss takes only probabilities.
+        return project_gradients(all_logits.sigmoid())
 
 
 def check_loss_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
