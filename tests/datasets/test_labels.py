@@ -342,6 +342,8 @@ def test_label_map_confirms_a_class_index(parse_labels, tmp_path):
         ("without_pneumonia", "sick", "pneumonia"),
         ("tb_negative", "tuberculosis", "tb"),
         ("noncancerous", "malignant", "cancer"),
+        ("Negative for Pneumonia", "Typical Appearance", "pneumonia"),
+        ("pneumonia ruled out", "confirmed", "pneumonia"),
         ("normal", "non-covid pneumonia", "pneumonia"),
     ],
 )
@@ -356,6 +358,8 @@ def test_class_name_that_negates_the_label_agrees_with_0(parse_labels, negative_
         (("covid_positive", "covid_negative"), "covid"),
         (("fractured", "not fractured"), "fracture"),
         (("bacterial", "normal"), "non_covid_pneumonia"),
+        (("Typical Appearance", "Negative for Pneumonia"), "pneumonia"),
+        (("pneumonia confirmed", "pneumonia excluded"), "pneumonia"),
     ],
 )
 def test_class_name_that_negates_the_label_contradicts_1(parse_labels, names, label):

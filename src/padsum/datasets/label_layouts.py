@@ -33,8 +33,8 @@ from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
-_NEGATING_PREFIXES: Final = "no|non|not|without|ohne|keine?"
-_NEGATING_SUFFIXES: Final = "neg|negative|absent|free"
+_NEGATING_PREFIXES: Final = "no|non|not|without|ohne|keine?|negative_?for|free_?of"
+_NEGATING_SUFFIXES: Final = "neg|negative|absent|free|excluded|ruled_?out"
 _NORMAL_CLASS_PATTERN: Final = re.compile(
     r"(?!non_[^_]+_\D)"  # Unlike "non_covid_19", "non_covid_pneumonia" is a finding.
     rf"((.+_)?({_NEGATING_SUFFIXES}|normal|healthy|controls?|0)|({_NEGATING_PREFIXES}|normal|healthy)_.+)"
