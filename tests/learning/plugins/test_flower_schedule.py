@@ -102,6 +102,9 @@ SERVERS = {
     "no strategy": build_server(GRID_LOOP, "[item.content['stats']['x'] for item in grid.send_and_receive(messages)]"),
     "push and pull": build_server(GRID_LOOP, "assert grid.pull_messages(grid.push_messages(messages))"),
     "one node at a time": build_server(GRID_LOOP, "[grid.send_and_receive([item]) for item in messages[:5]]"),
+    "push to each sampled node": build_server(
+        GRID_LOOP, "grid.pull_messages([key for item in messages[4::-1] for key in grid.push_messages([item])])"
+    ),
     "two starts": build_server(TWO_STARTS),
     "early stop": build_server(LOOP, "rate /= 2\n        if metrics['own_metric'] > 0.9:\n            break"),
 }
@@ -194,6 +197,21 @@ def test_app_without_such_a_schedule_gets_no_option_and_no_warning(tmp_path, cap
 def test_random_value_is_not_taken_for_a_dependence_on_replies(tmp_path):
     job = start_job(tmp_path, build_server(LOOP, "rate = np.random.default_rng().random()"))
     assert len({row[0] for row in list_rows(job, [2, 3, 4])}) == 3
+
+
+def test_strategy_draws_from_the_global_generator_as_its_server_has_seeded_it(tmp_path):
+    server = build_server(STRATEGY).replace("= self.rate", "= np.random.random()")
+    server = server.replace("    Scheduled(", "    np.random.seed(3)\n    Scheduled(")
+    rates = [row[0] for row in list_rows(start_job(tmp_path, server), range(1, 5))]
+    assert rates == pytest.approx(np.random.RandomState(3).random(4))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="each such call counts as a round")
+def test_schedule_is_found_if_the_server_awaits_each_sampled_node_in_turn(tmp_path):
+    server = build_server(GRID_LOOP, "[grid.send_and_receive([item]) for item in messages[4::-1]]")
+    rates = [row[0] for row in list_rows(start_job(tmp_path, server), [1, 2])]
+    with mark_known_issue():
+        assert rates == [12, 6]
 
 
 def test_server_that_fails_in_a_later_round_is_named(tmp_path, caplog):

@@ -136,6 +136,8 @@ class FlowerTrainer:
         client, records, local_arrays = self._open_client()
         layout = self._load_layout(client)
         config: dict[str, Any] = {**dict.fromkeys(ROUND_NUMBER_KEYS, self._round_number), **self._context.options}
+        if isinstance(client, AppClient):
+            client.build_configs(config[ROUND_NUMBER_KEYS[0]])
         if self.is_forked:
             # After `client_fn`, whose random split of the records must be the same in every round.
             seed_global_generators(seed)

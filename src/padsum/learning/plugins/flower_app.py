@@ -5,6 +5,7 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import cache
 from typing import Any, Final
 
 from flwr.client import ClientApp, NumPyClient
@@ -103,6 +104,8 @@ class AppClient(NumPyClient):  # type: ignore[misc, unused-ignore]
         check_train_function(app, instruction.message_type)
         self.initial_arrays = instruction.arrays
         self._app, self._app_context, self._instruction, self._overrides = app, context, instruction, overrides
+        # A strategy may draw from the global generators, so `FlowerTrainer` calls this before it seeds those.
+        self.build_configs = cache(instruction.build_configs)
         self.predict: Callable[[list[NDArray[Any]], NDArray[Any]], Any] | None = None
         if predict := getattr(app, "predict", None):
             self.predict = lambda arrays, features: predict(self._create_array_record(arrays), features)
@@ -110,7 +113,7 @@ class AppClient(NumPyClient):  # type: ignore[misc, unused-ignore]
     def fit(self, parameters: list[NDArray[Any]], config: dict[str, Any]) -> tuple[list[NDArray[Any]], int, Any]:
         instruction, context = self._instruction, self._app_context
         content = RecordDict({instruction.arrays_key: self._create_array_record(parameters)})
-        for key, values in instruction.build_configs(config[ROUND_NUMBER_KEYS[0]]).items():
+        for key, values in self.build_configs(config[ROUND_NUMBER_KEYS[0]]).items():
             content[key] = ConfigRecord({**config, **values, **self._overrides})
         metadata = Metadata(
             run_id=context.run_id,

@@ -60,6 +60,7 @@ class ProbingGrid(RecordingGrid):
         self._output: IO[bytes] | None = None  # Only a fork has one.
         self._trend = _TRENDS[0]
         self._round_count = self._last_node_id = 0
+        self._has_pulled = False  # Since the last train message.
         self._pending_replies: dict[str, Message] = {}
 
     def run_app(self, server_app: Any, context: Context) -> None:
@@ -83,10 +84,11 @@ class ProbingGrid(RecordingGrid):
         if self._output is None and not (sent and is_train_message(sent[0]) and self._start_forks()):
             super().push_messages(sent)
         if sent and is_train_message(sent[0]):
-            # A loop over the nodes sends one round in many calls.
-            if len(sent) > 1 or not self._round_count or sent[0].metadata.dst_node_id != self._last_node_id + 1:
+            # A loop over the nodes sends one round in many calls: in the order of their IDs, or without a pull.
+            is_same_round = not self._has_pulled or sent[0].metadata.dst_node_id == self._last_node_id + 1
+            if len(sent) > 1 or not self._round_count or not is_same_round:
                 self._record_round(sent[0])
-            self._last_node_id = sent[-1].metadata.dst_node_id
+            self._last_node_id, self._has_pulled = sent[-1].metadata.dst_node_id, False
         for message in sent:
             vars(message.metadata)["_message_id"] = os.urandom(16).hex()  # As Flower's own grids set it.
             self._pending_replies[message.metadata.message_id] = self._create_reply(message)
@@ -94,6 +96,7 @@ class ProbingGrid(RecordingGrid):
 
     def pull_messages(self, *arguments: Any, **options: Any) -> list[Message]:
         """The name of the only argument differs between Flower's releases."""
+        self._has_pulled = True
         replies, message_ids = self._pending_replies, next(iter((*arguments, *options.values())), None)
         return [replies.pop(item) for item in list(replies if message_ids is None else message_ids) if item in replies]
 
