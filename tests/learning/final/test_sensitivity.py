@@ -14,6 +14,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.weights import get_weights
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise
 
 ROW_COUNT = 40_000
@@ -100,6 +101,24 @@ def test_sensitive_threshold_rarely_flags_every_image_under_strong_noise():
     thresholds = [item.thresholds[1] for item in calibrate_logits(logits, labels, 3 * DEFAULT_DEVIATION, 60) if item]
     assert len(thresholds) > 50
     assert np.mean(thresholds < np.quantile(logits[labels == 0], 0.02)) < 0.1
+
+
+def compute_specificities(name, deviation):
+    logits, labels = draw_logits(name)
+    calibrations = filter(None, calibrate_logits(logits, labels, deviation, 60))
+    return np.array([np.mean(logits[labels == 0] < item.thresholds[1]) for item in calibrations])
+
+
+@pytest.mark.parametrize("name", ["subtle", "skewed"])
+def test_sensitive_threshold_keeps_the_specificity_that_the_auc_implies(name):
+    assert np.mean(compute_specificities(name, DEFAULT_DEVIATION) < 0.15) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the noise is twice the share of missed positives")
+def test_sensitive_threshold_keeps_that_specificity_under_strong_noise():
+    specificities = compute_specificities("subtle", 3 * DEFAULT_DEVIATION)
+    with mark_known_issue():
+        assert np.mean(specificities < 0.15) < 0.05
 
 
 def test_logits_below_the_measured_range_get_no_calibration():
