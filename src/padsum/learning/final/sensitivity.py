@@ -82,7 +82,8 @@ def _bound_concave_shares(curves: NoisyCurves, negative_shares: Values) -> Value
     max_area = 1 - np.clip(auc - _CONCAVITY_DEVIATIONS * auc_deviation, 0.5, _MAX_AUC)
     flagged_shares = np.maximum(1 - negative_shares, _MIN_SHARE_DEVIATION)
     bounds = max_area * np.where(negative_shares <= 0.5, 2 * negative_shares, 0.5 / flagged_shares)
-    return np.maximum(bounds, make_monotone(curves.shares[1]) - _CONCAVITY_DEVIATIONS * curves.share_deviations[1])
+    measured_shares = make_monotone(curves.shares[1]) - _CONCAVITY_DEVIATIONS * curves.share_deviations[1]
+    return np.asarray(np.maximum(bounds, measured_shares))
 
 
 def estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:
