@@ -10,6 +10,7 @@ A model that had not written the code ran what 0.5.0's manual shows on this rele
 | 24 Flower servers against their own runs with real replies | [Two kinds differed](../bugs/flower-server-values-differed.md). A schedule in `evaluate_fn` is ignored, as documented |
 | A private Flower client without `predict`, on real hospitals of both releases | Both finish |
 | 41 label tables under both releases | [One wording was inverted](../bugs/negative-for-class-was-inverted.md). The other refusals have their step in the upgrade's table |
+| Six small random `hf:` backbones and eight kinds of DICOM files under both releases | The same identities, and the same first three features to 0.001 |
 | Stable IDs through an import of 0.5.0 and a new one with other patients, over six jobs | A job left out exactly the 200 spent patients of 350. The counts' intervals held the exact numbers of cases |
 
 Leads that were not followed:
