@@ -127,7 +127,7 @@ def _fit_label(curves: NoisyCurves, has_wide_thresholds: bool) -> _NormalClasses
     if not has_wide_thresholds:
         return classes  # The job's test round has measured, or will measure, at this fit's thresholds.
     if (threshold := _find_squashed_threshold(curves, edges, cost)) is None:
-        threshold = find_sensitive_threshold(curves, edges, classes.compute_shares(edges))
+        threshold = find_sensitive_threshold(curves, edges, classes.compute_shares(edges)[1])
     return None if threshold is None else _NormalClasses(classes.means, classes.deviations, threshold)
 
 

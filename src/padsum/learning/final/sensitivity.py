@@ -32,17 +32,15 @@ _MAX_AUC: Final = 0.99
 _MIN_JUMP: Final = 0.3
 _MAX_JUMP_WIDTH: Final = 0.25
 _MAX_NEGATIVE_MARGIN: Final = 0.08
-_CONCAVITY_DEVIATIONS: Final = 2  # The margin of the AUC in the bound for a concave ROC curve, and what refutes that.
 
 
-def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_curves: Values) -> float | None:
+def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_shares: Values) -> float | None:
     """Return the logit of TARGET_SENSITIVITY, or None if it is below all `edges`.
 
-    `fitted_curves` is a smooth fit to the negatives' and the positives' share below each of `edges`.
+    `fitted_shares` is a smooth fit to the positives' share below each of `edges`.
     """
-    fitted_negative_shares, fitted_shares = fitted_curves
     free_shares, variances = estimate_shares(curves, fitted_shares)
-    shares = np.minimum(free_shares, max_shares := _bound_shares(curves, edges, fitted_negative_shares))
+    shares = np.minimum(free_shares, max_shares := _bound_shares(curves, edges))
     margins = np.minimum(np.sqrt(variances), np.minimum(max_shares - shares, _MAX_NOISE_MARGIN))
     indices = np.arange(len(edges))
     positions = np.linspace(0, indices[-1], indices[-1] * _SUBDIVISION_COUNT + 1)
@@ -57,33 +55,20 @@ def find_sensitive_threshold(curves: NoisyCurves, edges: Values, fitted_curves: 
     return float(np.interp(1 - TARGET_SENSITIVITY, upper_bounds, np.interp(positions, indices, edges)))
 
 
-def _bound_shares(curves: NoisyCurves, edges: Values, fitted_negative_shares: Values) -> Values:
+def _bound_shares(curves: NoisyCurves, edges: Values) -> Values:
     """Return the positives' highest plausible shares. A smooth fit would spread crowded scores below their start.
 
     The negatives' curve shows that start as a jump. Below it, the AUC bounds the positives' share by the negatives'.
     """
     negative_shares = make_monotone(curves.shares[0])
     jump_indices = np.flatnonzero((np.diff(negative_shares) >= _MIN_JUMP) & (np.diff(edges) <= _MAX_JUMP_WIDTH))
-    if not len(jump_indices):
-        return _bound_concave_shares(curves, fitted_negative_shares)
-    is_below_jump = np.arange(len(negative_shares)) <= jump_indices[0]
+    is_below_jump = np.arange(len(negative_shares)) <= (jump_indices[0] if len(jump_indices) else -1)
     negative_bounds = np.minimum(negative_shares + min(curves.share_deviations[0], _MAX_NEGATIVE_MARGIN), 1)
     auc = np.clip((curves.auc or 0.5) - curves.auc_deviation, 0.5, _MAX_AUC)
     bounds = special.ndtr(special.ndtri(negative_bounds) - _MIN_SEPARATION_SHARE * np.sqrt(2) * special.ndtri(auc))
     # A measured share that is significantly higher refutes the bound.
     measured_shares = make_monotone(curves.shares[1]) - _OUT_OF_RANGE_DEVIATIONS * curves.share_deviations[1]
     return np.where(is_below_jump, np.maximum(bounds, measured_shares), np.inf)
-
-
-def _bound_concave_shares(curves: NoisyCurves, negative_shares: Values) -> Values:
-    """A concave ROC curve lies below its tangent, so the area above that is at most 1 - AUC."""
-    auc = curves.auc or 0.5
-    auc_deviation = np.hypot(curves.auc_deviation, curves.weight_deviation * (auc - 0.5))
-    max_area = 1 - np.clip(auc - _CONCAVITY_DEVIATIONS * auc_deviation, 0.5, _MAX_AUC)
-    flagged_shares = np.maximum(1 - negative_shares, _MIN_SHARE_DEVIATION)
-    bounds = max_area * np.where(negative_shares <= 0.5, 2 * negative_shares, 0.5 / flagged_shares)
-    measured_shares = make_monotone(curves.shares[1]) - _CONCAVITY_DEVIATIONS * curves.share_deviations[1]
-    return np.asarray(np.maximum(bounds, measured_shares))
 
 
 def estimate_shares(curves: NoisyCurves, fitted_shares: Values) -> tuple[Values, Values]:
