@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from padsum.masking.layout import Layout, compute_pad_bytes
-from padsum.masking.policy import create_policy
+from padsum.masking.policy import Policy, create_policy
 from padsum.masking.task import Task
 from padsum.scheduling.availability import HospitalState
-from padsum.scheduling.capacity import SharedCapacity
+from padsum.scheduling.capacity import SharedCapacity, Trunk
 from padsum.scheduling.decisions import Overlap, RoundResult, Wait, WaitCause
 from padsum.scheduling.network import list_pads
 from padsum.scheduling.scheduler import Scheduler
@@ -328,29 +328,63 @@ def test_expected_shortage_ends_once_the_due_round_awaits_links_that_generate_ke
     assert scheduler.expected_shortage is None
 
 
+def report_buffers(table, links, now):
+    for hospital_id in HOSPITAL_IDS:
+        peer_ids = range(hospital_id + 1, 40)
+        outgoing = np.array([1e6 * ((hospital_id, key) in links) for key in peer_ids])
+        incoming = np.array([1e6 * ((key, hospital_id) in links) for key in peer_ids])
+        stock = LinkStock(outgoing + incoming, np.full(len(peer_ids), 1e4), outgoing_bytes=outgoing)
+        table.record_report(hospital_id, peer_ids, stock, now, 3.0, 0)
+
+
 @pytest.mark.parametrize("live_ids", [HOSPITAL_IDS, set(HOSPITAL_IDS) - {7}])
 def test_graph_round_needs_a_groups_buffers_in_only_one_direction(live_ids):
     """Both directions would take twice the round's key. A hospital's absence changes no other link's direction."""
-
-    def report_buffers(links, now):
-        for hospital_id in HOSPITAL_IDS:
-            peer_ids = range(hospital_id + 1, 40)
-            outgoing = np.array([1e6 * ((hospital_id, key) in links) for key in peer_ids])
-            incoming = np.array([1e6 * ((key, hospital_id) in links) for key in peer_ids])
-            stock = LinkStock(outgoing + incoming, np.full(len(peer_ids), 1e4), outgoing_bytes=outgoing)
-            table.record_report(hospital_id, peer_ids, stock, now, 3.0, 0)
-
     table = StockTable(SharedCapacity(site_bytes_per_s=10**6))
     scheduler = Scheduler(create_policy(40), RoundSettings(interval_s=0, scheme="graph"), table)
     scheduler.availability.set_members(HOSPITAL_IDS, 0)
-    report_buffers(set(), 0)
+    report_buffers(table, set(), 0)
     assert plan_layout(scheduler, 0).cause is WaitCause.KEY
     links = {(key, peer_id) for key in HOSPITAL_IDS for peer_id in table.groups.get_link_demands(key)}
     assert len(links) == 780
 
-    report_buffers(links, 10)
+    report_buffers(table, links, 10)
     layout = plan_layout(scheduler, 10, live_ids)
     assert layout.member_ids == set(live_ids) and set(zip(*list_pads(layout), strict=True)) <= links
+
+
+@pytest.mark.parametrize(
+    ("degree", "cohort_ids", "absent_ids", "max_count"),
+    [(0, range(24), (), 80), (6, None, (), 90), (6, None, (7,), 90)],
+)
+def test_graph_job_buffers_only_the_links_of_a_scarce_trunk_that_its_round_needs(
+    degree, cohort_ids, absent_ids, max_count
+):
+    """The trunk has 400 links, and generates about 110 pads before the first one expires."""
+
+    def list_demanded_links():
+        return {(key, peer_id) for key in HOSPITAL_IDS for peer_id in table.groups.get_link_demands(key)}
+
+    def select_trunk_links(links):
+        return {link for link in links if min(link) < 20 <= max(link)}
+
+    trunk = Trunk(tuple(range(20)), tuple(range(20, 40)), 110 * SIZER(40, 0, 1) / 300)
+    table, live_ids = StockTable(SharedCapacity(trunks=(trunk,))), set(HOSPITAL_IDS) - set(absent_ids)
+    scheduler = Scheduler(Policy(2, 20), RoundSettings(interval_s=0, scheme="graph", graph_degree=degree), table)
+    scheduler.usable_lifetime_s = 300.0
+    scheduler.availability.set_members(HOSPITAL_IDS, 0, cohort_ids)
+    for now in (0, 100, 200):
+        report_buffers(table, set(), now)
+        assert isinstance(plan_layout(scheduler, now, live_ids), Wait)
+    links = list_demanded_links()
+    assert 0 < len(select_trunk_links(links)) <= max_count
+
+    report_buffers(table, select_trunk_links(links), 210)
+    assert isinstance(plan_layout(scheduler, 210, live_ids), Wait) and list_demanded_links() == links
+    report_buffers(table, links, 220)
+    layout = plan_layout(scheduler, 220, live_ids)
+    assert layout.member_ids == live_ids & set(cohort_ids or HOSPITAL_IDS)
+    assert set(zip(*list_pads(layout), strict=True)) <= links
 
 
 def test_wait_for_absent_hospitals_does_not_grow_while_others_drop_out():

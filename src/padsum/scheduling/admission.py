@@ -75,7 +75,9 @@ def estimate_demand(
         return None
     is_striped = settings.scheme == "striped"
     planner: Planner = (
-        StripedPlanner(policy, settings, failures, availability) if is_striped else GraphPlanner(policy, settings)
+        StripedPlanner(policy, settings, failures, availability)
+        if is_striped
+        else GraphPlanner(policy, settings, availability)
     )
     demand = None
     for coverage in (Coverage.USUAL, Coverage.ALL):

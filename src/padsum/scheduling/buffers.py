@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 import msgspec
 import numpy as np
 
-from padsum.scheduling.network import Floats, Indexes, Network
+from padsum.scheduling.network import Floats, Indexes, Mask, Network
 from padsum.scheduling.reservations import KeyPools, Reservation
 
 # A smaller pad takes this much buffered key nevertheless, because the health tests need it.
@@ -17,6 +17,16 @@ MIN_BUFFERED_PAD_BYTES = 568
 BUFFERED_GROUP_FRACTIONS = (0.75, 0.9, 1.0)
 # In lifetimes of key: how long hospitals draw for a round above the preferred part, and how long they then pause.
 DRAW_DURATION, PAUSE_DURATION = 1.5, 0.5
+# Links that a round skips are buffered too, for a choice later, if that takes at most this part of the key's lifetime.
+MAX_BUFFERING_FRACTION = 0.5
+
+
+def select_scarce_links(network: Network, is_sent: Mask, pad_bytes: int) -> Mask:
+    """Return those of `is_sent` whose groups cannot buffer a pad on all of them in time."""
+    group_bytes = network.group_index.sum_by_group(is_sent.astype(np.float64)) * pad_bytes
+    periods_s = group_bytes / (network.group_rates * network.group_shares)
+    is_scarce = periods_s > MAX_BUFFERING_FRACTION * network.group_lifetime_s
+    return is_sent & (network.group_index.combine_by_link(np.add, is_scarce.astype(np.float64), 0.0) > 0)
 
 
 def compute_buffered_group_bytes(network: Network) -> Floats | None:

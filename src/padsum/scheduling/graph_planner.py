@@ -10,6 +10,8 @@ import numpy as np
 from padsum.masking.connectivity import find_cut
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
+from padsum.scheduling.availability import AvailabilityTable
+from padsum.scheduling.buffers import select_scarce_links
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.network import Floats, Indexes, Mask, Network
 from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Coverage, LinkDemand, Proposal, add_reserve
@@ -25,8 +27,9 @@ MAX_CLIQUE_STEP_COUNT = 20_000
 class GraphPlanner:
     """Every planned hospital contributes and holds, and each edge takes one full-length pad."""
 
-    def __init__(self, policy: Policy, settings: RoundSettings) -> None:
+    def __init__(self, policy: Policy, settings: RoundSettings, availability: AvailabilityTable) -> None:
         self._policy = policy
+        self._availability = availability
         self._degree = settings.graph_degree and max(settings.graph_degree, policy.collusion_threshold + 1)
         # The rounds that each hospital was ready for since it was last a contributor.
         self._exclusion_counts: Counter[int] = Counter()
@@ -46,7 +49,16 @@ class GraphPlanner:
         free_period_s: float | None = None,
     ) -> Proposal:
         """The capacity groups only delay the round that the links allow."""
-        proposal = self._propose_on_links(network, sizer)
+        pad_bytes = add_reserve(sizer(int(network.is_ready.sum()), 0, 1))
+        is_in_cohort = self._availability.is_in_cohort[network.hospital_ids]
+        is_sent = _orient_links(network.hospital_ids) & is_in_cohort[:, None] & is_in_cohort
+        np.fill_diagonal(is_sent, False)
+        is_scarce = np.zeros_like(is_sent)
+        if self._degree and len(network.group_rates) and network.hub_count == len(is_sent):
+            is_scarce = select_scarce_links(network, is_sent & network.is_split, pad_bytes)
+        proposal = self._propose_on_links(network, pad_bytes, has_fixed_edges=bool(is_scarce.any()))
+        if is_scarce.any() and proposal.awaited_layout:
+            is_sent &= ~is_scarce | (network.count_sent_pads(proposal.awaited_layout) > 0)
         group_bytes = np.zeros_like(network.group_rates)
         if len(group_bytes) and (layout := proposal.layout or proposal.awaited_layout):
             group_bytes = network.group_index.sum_by_group(network.count_sent_pads(layout)) * proposal.link_bytes
@@ -56,18 +68,18 @@ class GraphPlanner:
             proposal = replace(proposal, period_s=period_s)
             if (group_bytes > network.group_stock_bytes).any():
                 proposal = replace(proposal, layout=None, awaited_layout=layout)
-        member_ids = tuple(network.hospital_ids.tolist())
+        member_ids = network.get_ids(is_in_cohort)
         group_demands = network.group_index.map_to_names(group_bytes)
         # Buffers in both directions would take twice `group_bytes`.
-        skip_masks = ~_orient_links(network.hospital_ids) if len(group_bytes) else ()
-        skipped_ids = {member_ids[row]: frozenset(network.get_ids(mask)) for row, mask in enumerate(skip_masks)}
+        skip_masks = zip(member_ids, ~is_sent[is_in_cohort], strict=True) if len(group_bytes) else ()
+        skipped_ids = {key: frozenset(network.get_ids(mask)) for key, mask in skip_masks}
         link_demand = LinkDemand(frozenset(member_ids), member_ids, proposal.link_bytes, group_demands, skipped_ids)
         return replace(proposal, link_demand=link_demand)
 
-    def _propose_on_links(self, network: Network, sizer: PadSizer) -> Proposal:
+    def _propose_on_links(self, network: Network, pad_bytes: int, *, has_fixed_edges: bool) -> Proposal:
+        """With `has_fixed_edges`, a sparse round awaits one graph, because not all links can be buffered for it."""
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
-        pad_bytes = add_reserve(sizer(len(ready), 0, 1))
         is_sender = _orient_links(network.hospital_ids)[:, : network.hub_count]
 
         def convert_to_pads(link_bytes: Floats) -> Floats:
@@ -98,12 +110,16 @@ class GraphPlanner:
         if is_complete:
             clique = _build_layout(hospital_ids[members], ~np.eye(len(members), dtype=np.bool_))
             waiting = replace(waiting, awaited_layout=clique)
+        elif has_fixed_edges:
+            member_ids = hospital_ids[members]
+            if (graph := self._choose_edges(is_usable[members][:, members], _hash_links(member_ids))) is not None:
+                waiting = replace(waiting, awaited_layout=_build_layout(member_ids, graph))
         pad_counts = project_pads(0.0)[members][:, members]
         has_pad = pad_counts >= 1
         if has_pad.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
             return waiting
         projected_pad_counts = project_pads(period_s)[members][:, members]
-        edges = has_pad if is_complete else self._choose_edges(has_pad, projected_pad_counts)
+        edges = has_pad if is_complete else self._choose_edges(has_pad, self._add_jitter(projected_pad_counts))
         return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
 
     def _choose_clique(self, supply: Floats, exclusion_counts: Indexes) -> tuple[Indexes, float]:
@@ -143,10 +159,13 @@ class GraphPlanner:
         round_rates = supply[members][:, members].sum(axis=1) / self._degree
         return members, 1 / float(np.median(round_rates))
 
-    def _choose_edges(self, has_pad: Mask, projected_pad_counts: Floats) -> Mask | None:
-        """Give each hospital `degree` edges, by descending stock. Return None unless they are (T+1)-connected."""
-        jitter = self._generator.uniform(0, JITTER_PADS / 2, projected_pad_counts.shape)
-        preferences = np.where(has_pad, np.minimum(projected_pad_counts, 1e6) + jitter + jitter.T, -np.inf)
+    def _add_jitter(self, pad_counts: Floats) -> Floats:
+        jitter = self._generator.uniform(0, JITTER_PADS / 2, pad_counts.shape)
+        return np.minimum(pad_counts, 1e6) + jitter + jitter.T
+
+    def _choose_edges(self, has_pad: Mask, scores: Floats) -> Mask | None:
+        """Give each hospital `degree` edges, by descending score. Return None unless they are (T+1)-connected."""
+        preferences = np.where(has_pad, scores, -np.inf)
         edges = np.zeros_like(has_pad)
         missing_counts = np.full(len(edges), self._degree)
         for _ in range(self._degree):
@@ -209,6 +228,12 @@ def _orient_links(hospital_ids: Indexes) -> Mask:
     row_ids = hospital_ids[:, None]
     is_sender: Mask = (row_ids < hospital_ids) == ((row_ids + hospital_ids) % 2 == 0)
     return is_sender
+
+
+def _hash_links(hospital_ids: Indexes) -> Floats:
+    """Return a score below 1 for each link. It depends only on its two IDs, so other members change few edges."""
+    codes = (hospital_ids.astype(np.int64) + 1) ** 2 * 40_503 % 65_521
+    return np.outer(codes, codes) % 65_521 / 65_521
 
 
 def _build_layout(hospital_ids: Indexes, edges: Mask) -> Layout:
