@@ -74,6 +74,8 @@ def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     network = scheduler.get_network(set(leader.sessions.get_accepted_ids()) - leader.traffic.silent_ids, now)
     pad_bytes = scheduler.required_pad_bytes
     summary = summarize_links(network, pad_bytes, tuple(scheduler.get_excluded_hospitals(now)))
+    if now < leader.stock.get_settling_time():
+        summary = LinkSummary(summary.link_count)  # A link without a rate may be yet to report one.
     limiting_groups = network.list_limiting_groups(_list_delayed_layouts(leader, now))
     for key, job in leader.jobs.items():
         if leader.state.get_job(key).is_running:
