@@ -355,7 +355,7 @@ def test_graph_round_needs_a_groups_buffers_in_only_one_direction(live_ids):
 
 @pytest.mark.parametrize(
     ("degree", "cohort_ids", "absent_ids", "max_count"),
-    [(0, range(24), (), 80), (6, None, (), 90), (6, None, (7,), 90)],
+    [(0, range(24), (), 80), (6, None, (), 12), (6, None, (7,), 12)],
 )
 def test_graph_job_buffers_only_the_links_of_a_scarce_trunk_that_its_round_needs(
     degree, cohort_ids, absent_ids, max_count

@@ -56,7 +56,7 @@ class GraphPlanner:
         is_scarce = np.zeros_like(is_sent)
         if self._degree and len(network.group_rates) and network.hub_count == len(is_sent):
             is_scarce = select_scarce_links(network, is_sent & network.is_split, pad_bytes)
-        proposal = self._propose_on_links(network, pad_bytes, has_fixed_edges=bool(is_scarce.any()))
+        proposal = self._propose_on_links(network, pad_bytes, is_scarce | is_scarce.T)
         if is_scarce.any() and proposal.awaited_layout:
             is_sent &= ~is_scarce | (network.count_sent_pads(proposal.awaited_layout) > 0)
         group_bytes = np.zeros_like(network.group_rates)
@@ -76,8 +76,8 @@ class GraphPlanner:
         link_demand = LinkDemand(frozenset(member_ids), member_ids, proposal.link_bytes, group_demands, skipped_ids)
         return replace(proposal, link_demand=link_demand)
 
-    def _propose_on_links(self, network: Network, pad_bytes: int, *, has_fixed_edges: bool) -> Proposal:
-        """With `has_fixed_edges`, a sparse round awaits one graph, because not all links can be buffered for it."""
+    def _propose_on_links(self, network: Network, pad_bytes: int, is_scarce: Mask) -> Proposal:
+        """Not all links of `is_scarce` can be buffered, so a sparse round then awaits one fixed graph."""
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         is_sender = _orient_links(network.hospital_ids)[:, : network.hub_count]
@@ -110,9 +110,9 @@ class GraphPlanner:
         if is_complete:
             clique = _build_layout(hospital_ids[members], ~np.eye(len(members), dtype=np.bool_))
             waiting = replace(waiting, awaited_layout=clique)
-        elif has_fixed_edges:
+        elif (is_scarce := is_scarce[ready[members]][:, ready[members]]).any():
             member_ids = hospital_ids[members]
-            if (graph := self._choose_edges(is_usable[members][:, members], _hash_links(member_ids))) is not None:
+            if (graph := self._choose_fixed_edges(member_ids, is_usable[members][:, members], is_scarce)) is not None:
                 waiting = replace(waiting, awaited_layout=_build_layout(member_ids, graph))
         pad_counts = project_pads(0.0)[members][:, members]
         has_pad = pad_counts >= 1
@@ -158,6 +158,19 @@ class GraphPlanner:
             return members, math.inf
         round_rates = supply[members][:, members].sum(axis=1) / self._degree
         return members, 1 / float(np.median(round_rates))
+
+    def _choose_fixed_edges(self, member_ids: Indexes, is_usable: Mask, is_scarce: Mask) -> Mask | None:
+        """Return a graph with few scarce links, whatever the stock. Their number is doubled until it is connected."""
+        scores = _hash_links(member_ids) + is_scarce
+        scarce_scores = np.sort(scores[np.triu(is_usable & is_scarce)])[::-1]
+        count = self._policy.collusion_threshold + 1
+        while count < len(scarce_scores):
+            is_allowed = is_usable & (~is_scarce | (scores >= scarce_scores[count - 1]))
+            is_enough = is_allowed.sum(axis=1).min() >= self._degree
+            if is_enough and (edges := self._choose_edges(is_allowed, scores)) is not None:
+                return edges
+            count *= 2
+        return self._choose_edges(is_usable, scores)
 
     def _add_jitter(self, pad_counts: Floats) -> Floats:
         jitter = self._generator.uniform(0, JITTER_PADS / 2, pad_counts.shape)
