@@ -8,7 +8,8 @@
 
 **Fix.** Until those rates have settled, the job waits "for the devices' rates", and no link is called dead. A real fault at a start is named up to 10 s later.
 
-**Not shown.** The second check also saw that text in single samples near a trunk's limit, on overloaded cores. Six runs of graph jobs on a drained trunk, sampled about every 2 s, never showed it.
-By reading, a link has no rate while its peer is silent for 6 s, or while a draw or its receipt is overdue. The text is then right that the link supplies no key.
+**The single samples near a trunk's limit are no false report.** They recurred in two runs with 16 hospitals on a drained trunk, while other work overloaded the same four cores. In the second, a patched hospital logged
+the reason: each such link held no pad, and its refill or receipt was overdue by `SUPPLY_TIMEOUT_S`, without a failed call. It then counts as failed by design, since a round should not await it.
+The same run without the other work had no such link in 100 s. The guess that a drained trunk looks dead was wrong again: no pool counted as empty. The status does not tell an overdue delivery from a link without a rate.
 
 **Tests.** `tests/coordinator/monitoring/test_starting_links.py`.

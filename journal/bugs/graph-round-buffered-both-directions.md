@@ -14,7 +14,7 @@ Counting both directions instead would have refused jobs that fit.
 | One, 150 s | 0 | 10 |
 | Three, 200 s | 0, 0 and 0 | 2, 3 and 3 |
 
-These are single runs on overloaded cores. A sparse graph, and a cohort that omits hospitals, still buffer on links that the round does not use. They were not run.
+These are single runs on overloaded cores. A sparse graph, and a cohort that omits hospitals, had [a similar bug](graph-buffered-unused-trunk-links.md).
 
 **Cost.** If all IDs of a cohort are even, or all odd, its lower hospitals draw more of the pads than its higher ones.
 
