@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import itertools
 import shutil
 from functools import partial
 
@@ -11,6 +12,7 @@ from aiohttp import ClientWebSocketResponse
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
+from padsum.key_server import application
 from padsum.keys import batch, grants, wire
 from padsum.keys.draw_fence import DRAW_COUNTER_FILE_NAME
 from padsum.keys.wire import EXTENSION_PREFIX, SOCKET_CALL_PATHS, DrawRequest, FetchRequest, decode_delivery_header
@@ -367,6 +369,38 @@ async def test_key_arrives_only_on_new_connections_until_the_cluster_version_is_
     assert not any("round_id" in request for _, request in sent_calls)
     assert not any(b"nonce" in request for _, request in exchanges)
     assert [header.request_digest for header in headers] == [msgspec.UNSET] * 4
+
+
+async def test_upgraded_key_server_needs_no_new_connections_before_the_commit(network, sent_calls, monkeypatch):
+    """A handshake per call overloads the server, which loses rounds. It may still return to 0.5.0, and back."""
+
+    async def uses_socket():
+        for source in client._peer_ids_by_source:
+            source.start_due_tasks()
+        sent_calls.clear()
+        assert await client.draw_pads(round_id := next(round_ids), [1], 64, 25, 25, b"%d" % round_id, WAIT_TIMEOUT_S)
+        requests = [request for _, request in sent_calls if "round_id" in request]
+        assert all("nonce" in request for request in requests)
+        return bool(requests)
+
+    async def uses_new_connection():
+        return not await uses_socket()
+
+    monkeypatch.setattr(batch, "VERSION_INTERVAL_S", 0.0, raising=False)
+    client, round_ids = network.create_client(0), itertools.count(1)
+    roster = replace(client._roster.roster, cluster_version=1)
+    signed_roster = sign_roster(roster, load_authority(network.directory).signer)
+    client.set_roster(signed_roster, [1])
+    for readable_version, condition in ((2, uses_socket), (1, uses_new_connection), (2, uses_socket)):
+        monkeypatch.setattr(application, "CLUSTER_VERSION", readable_version)
+        await wait_until_async(condition)
+
+
+async def test_key_server_cannot_lower_the_protection_once_the_cluster_version_is_committed(network, monkeypatch):
+    monkeypatch.setattr(application, "CLUSTER_VERSION", 1)
+    source = network.create_client(0)._sources_by_peer[1]
+    await source._read_server_version()
+    assert source.endpoint.encrypts_replies
 
 
 async def test_reply_without_a_digest_gives_no_pad_once_the_cluster_version_is_committed(network, monkeypatch):

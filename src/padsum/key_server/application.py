@@ -39,7 +39,7 @@ _UNRESTRICTED_PATHS = (HEALTH_PATH, ROSTER_PATH, SOCKET_PATH)
 
 
 def _protect_reply(secret: bytes | None, reply: bytes) -> bytes:
-    """A hospital sends no `secret` before SNAPSHOT_CLUSTER_VERSION is committed."""
+    """A hospital may send no `secret` before SNAPSHOT_CLUSTER_VERSION is committed."""
     return reply if secret is None else encrypt_reply(secret, reply)
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import UNSET
 
 from padsum.clock import get_monotonic_time
+from padsum.compatibility import SNAPSHOT_CLUSTER_VERSION
 from padsum.keys.endpoint import MAX_TIMEOUT_S, MAX_TRANSFER_S, Endpoint, Reply, is_task_running
 from padsum.keys.health import QUARANTINE_S, HealthTests
 from padsum.keys.link_failures import LinkFailures
@@ -18,6 +19,7 @@ from padsum.keys.source import Stock
 from padsum.keys.stock_cache import StockCache
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
+    HEALTH_PATH,
     KEY_ID_SIZE,
     MAX_VOID_ROUNDS,
     MIN_KEY_BYTES,
@@ -26,6 +28,7 @@ from padsum.keys.wire import (
     DeliveryRequest,
     DrawRequest,
     FetchRequest,
+    KeyServerHealth,
     StockReply,
     StockRequest,
     compute_request_digest,
@@ -51,6 +54,8 @@ FAILURE_TEST_INTERVAL_S = 0.5
 # round does. The shorter time applies while ended rounds are still to be voided, and while the server is slow.
 MAX_IDLE_S = 20.0
 MAX_VOID_DELAY_S = 3.0
+# Until SNAPSHOT_CLUSTER_VERSION is committed, a server can be upgraded or return to 0.5.0. It is asked this often.
+VERSION_INTERVAL_S = 5.0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
@@ -72,10 +77,17 @@ class BatchSource:
         self._failures = LinkFailures()
         self._stock_cache = StockCache(endpoint, self.read_stock)
         self._failure_test_task: asyncio.Task[None] | None = None
+        self._is_version_committed = False
+        self._read_version_at = -math.inf
 
     @property
     def latency_s(self) -> float:
         return max(self.endpoint.latency_s, self._stock_cache.get_delay_s())
+
+    def set_committed(self, is_committed: bool) -> None:
+        """Before the commit of SNAPSHOT_CLUSTER_VERSION, only a server that can read it gets nonces and secrets."""
+        if is_committed != self._is_version_committed:
+            self._is_version_committed = self.endpoint.encrypts_replies = is_committed
 
     async def draw_pads(
         self,
@@ -161,10 +173,18 @@ class BatchSource:
         if now >= self._requested_at + (MAX_VOID_DELAY_S if is_awaited else MAX_IDLE_S):
             self._requested_at = now
             self.endpoint.start_task(self.read_stock((), 0.0))
+        if not self._is_version_committed and now >= self._read_version_at:
+            self._read_version_at = now + VERSION_INTERVAL_S
+            self.endpoint.start_task(self._read_server_version())
         peer_ids = [peer_id for peer_id, retest_at in self._retest_times.items() if now >= retest_at]
         if peer_ids and not is_task_running(self._retest_task):
             self._retest_times |= dict.fromkeys(peer_ids, now + QUARANTINE_S)
             self._retest_task = self.endpoint.start_task(self._retest_links(peer_ids))
+
+    async def _read_server_version(self) -> None:
+        """Without encrypted replies each draw and fetch needs a handshake, and those overload a busy server."""
+        if (health := await read_health(self.endpoint)) is not None and not self._is_version_committed:
+            self.endpoint.encrypts_replies = health.cluster_version >= SNAPSHOT_CLUSTER_VERSION
 
     def _record_results(self, call: str, delivered_ids: Collection[int], failed_ids: Collection[int]) -> None:
         for peer_id in self._failures.record_successes(call, delivered_ids):
@@ -304,6 +324,16 @@ class BatchSource:
             self._retest_times[peer_id] = get_monotonic_time() + QUARANTINE_S
             self._problems.report_problem(KeyProblemCause.HEALTH_TEST, reason, peer_id)
         return pads
+
+
+async def read_health(endpoint: Endpoint) -> KeyServerHealth | None:
+    """Return None without a valid reply."""
+    if (reply := await endpoint.send_request(HEALTH_PATH, None, 0)) is None:
+        return None
+    try:
+        return msgspec.json.decode(reply.body, type=KeyServerHealth)
+    except msgspec.DecodeError:
+        return None
 
 
 def _split_batches(peer_ids: Sequence[int], size_bytes: int) -> list[list[int]]:

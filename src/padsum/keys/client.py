@@ -16,7 +16,7 @@ from padsum.compatibility import SNAPSHOT_CLUSTER_VERSION
 from padsum.config.endpoints import get_key_settings
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.errors import PadsumError
-from padsum.keys.batch import DRAW_TIMEOUT_FRACTION, BatchSource
+from padsum.keys.batch import DRAW_TIMEOUT_FRACTION, BatchSource, read_health
 from padsum.keys.call_turns import TURN_PREFIX
 from padsum.keys.device import get_call_path
 from padsum.keys.draw_fence import DrawCounter, DrawFence
@@ -31,7 +31,7 @@ from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
 from padsum.keys.totals import KeyTotalsFile
-from padsum.keys.wire import HEALTH_PATH, MAX_ROSTER_BYTES, ROSTER_PATH, KeyServerHealth
+from padsum.keys.wire import MAX_ROSTER_BYTES, ROSTER_PATH
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.macs import Authenticator
@@ -127,7 +127,7 @@ class KeyClient:
         self._needs_grants = is_committed = roster.roster.cluster_version >= SNAPSHOT_CLUSTER_VERSION
         for source in sae_ids_by_source:
             if isinstance(source, BatchSource):
-                source.endpoint.encrypts_replies = is_committed
+                source.set_committed(is_committed)
             elif is_committed:
                 cast(StandardSource, source).call_turns.send_payloads = self._send_payloads
         self._draw_limit_bytes_per_s = self._settings.get_draw_limit(self._hospital_id, self._sources_by_peer)
@@ -494,14 +494,10 @@ class KeyClient:
 
 
 async def _read_warnings(endpoint: Endpoint) -> None:
-    if (reply := await endpoint.send_request(HEALTH_PATH, None, 0)) is None:
-        return
-    try:
-        warnings = msgspec.json.decode(reply.body, type=KeyServerHealth).warnings
-    except msgspec.DecodeError:
+    if (health := await read_health(endpoint)) is None:
         return
     for cause in SERVER_WARNING_CAUSES:
-        if cause in warnings:
-            endpoint.problems.report_problem(cause, warnings[cause])
+        if cause in health.warnings:
+            endpoint.problems.report_problem(cause, health.warnings[cause])
         else:
             endpoint.problems.clear_problem(cause)

@@ -83,7 +83,7 @@ class Endpoint:
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
         self.is_reachable = True
-        # Whether the committed cluster version lets a SocketEndpoint ask for the encryption of `reply_cipher`.
+        # Whether a SocketEndpoint asks for the encryption of `reply_cipher`, which a server of 0.5.0 lacks.
         self.encrypts_replies = False
         # Of the last small reply.
         self.latency_s, self._latency_sampled_at = 0.0, -math.inf

@@ -58,7 +58,7 @@ class BatchRequest(Struct, frozen=True, kw_only=True):
 class DeliveryRequest(BatchRequest, frozen=True, kw_only=True):
     round_id: RoundId
     size_bytes: KeySize
-    # From SNAPSHOT_CLUSTER_VERSION on. It is new in each request, and asks for the reply's `request_digest`.
+    # For a server that can read SNAPSHOT_CLUSTER_VERSION. It is new in each request, and asks for `request_digest`.
     nonce: Annotated[bytes, Meta(max_length=NONCE_BYTES)] | UnsetType = UNSET
 
 
