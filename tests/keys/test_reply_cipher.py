@@ -50,6 +50,8 @@ async def test_socket_from_before_the_commit_carries_no_key(network, monkeypatch
 async def test_unencrypted_reply_gives_no_pad(network, monkeypatch):
     monkeypatch.setattr(application, "encrypt_reply", lambda _, reply: reply)
     client = network.create_client(0)
+    # A later reply to the first probe would clear the problem.
+    await client._sources_by_peer[1].endpoint._probe_task
     assert not await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
     assert any(SECRET_HEADER in problem.detail for problem in client.list_problems())
 
