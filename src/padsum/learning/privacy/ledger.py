@@ -14,6 +14,12 @@ from padsum.errors import PadsumError, check_format_version
 from padsum.journaled_file import JournaledFile, get_journal_path, read_journal
 from padsum.learning.cohorts import Membership
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
+from padsum.learning.privacy.added_budgets import (
+    get_added_budgets,
+    read_added_budgets,
+    replace_added_budgets,
+    write_added_budgets,
+)
 from padsum.learning.privacy.lifetime import LifetimeCosts
 from padsum.learning.privacy.selections import SelectionStore, compute_highest_cost
 from padsum.legacy.ledger import upgrade_ledger
@@ -49,7 +55,7 @@ class PrivacyLedger:
     """
 
     def __init__(self, path: Path | None, copy_path: Path | None = None, hospital_ids: Collection[int] = ()) -> None:
-        paths = [item for item in (path, copy_path) if item is not None]
+        self._paths = paths = [item for item in (path, copy_path) if item is not None]
         self._files = [JournaledFile(item, write_durably, append_durably) for item in paths]
         self._lock = threading.RLock()
         self._write_lock = threading.Lock()
@@ -174,6 +180,12 @@ class PrivacyLedger:
             stored, accounts = self._stored_accounts, self._stored_accounts | changes
             encode_snapshot = cache(partial(_encode_accounts, accounts))
             is_monotone = all(item.merge_copy(stored.get(job_id, item)) == item for job_id, item in changes.items())
+            if any(
+                get_added_budgets(item) != get_added_budgets(stored.get(job_id, _EMPTY_ACCOUNT))
+                for job_id, item in changes.items()
+            ):
+                for path in self._paths:
+                    write_added_budgets(path, accounts)
             for file in self._files:
                 if is_monotone:
                     file.write_change(_encode_accounts(changes), encode_snapshot)
@@ -199,7 +211,8 @@ class PrivacyLedger:
 
 
 def _encode_accounts(accounts: dict[str, JobAccount]) -> bytes:
-    return encode_with_checksum(StoredLedger(FORMAT_VERSION, accounts), msgspec.json)
+    jobs = {job_id: replace_added_budgets(item) for job_id, item in accounts.items()}
+    return encode_with_checksum(StoredLedger(FORMAT_VERSION, jobs), msgspec.json)
 
 
 def read_ledger_file(path: Path, file_type: type[Stored]) -> Stored:
@@ -220,7 +233,7 @@ def _read_current_file(path: Path) -> dict[str, JobAccount] | None:
             raise _create_damage_error(get_journal_path(path), error) from error
         accounts = accounts or {}
         accounts |= {job_id: item.merge_copy(accounts.get(job_id, item)) for job_id, item in changes.items()}
-    return accounts
+    return accounts and read_added_budgets(path, accounts)
 
 
 def _read_snapshot(path: Path) -> dict[str, JobAccount] | None:
