@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_hospital_config
+from padsum.errors import PadsumError
 from padsum.hospital.ledger_copies import BUNDLE_COPY_NAME, list_copy_directories, open_ledger
 from padsum.learning.job import PrivacySettings
 from padsum.learning.privacy.ledger import LEDGER_NAME
@@ -31,20 +32,21 @@ def test_other_federation_assumes_its_own_limit_for_a_discarded_job(tmp_path):
     assert other.ledger.get_lifetime_cost() == model.progress.budget
 
 
-@pytest.mark.parametrize("damaged_count", [0, 1, 2])
-def test_ledger_keeps_the_added_budgets_in_another_file(tmp_path, damaged_count):
+def test_ledger_keeps_the_added_fields_in_another_file(tmp_path):
     lose_job(log := CostLog(), model := log.start_job(JOB))
     budget = start_daemon(config := load_site(tmp_path / "federation"), log)
     budget.record_update(model.job_id, 1, PrivacySettings(epsilon=4.0))
+    budget.ledger.update_account(model.job_id, lambda account: replace(account, first_unproven_id=12))
     budget.ledger.store_changes()
     expected = budget.ledger.get_account(model.job_id)
-    assert expected.assumed_budget and expected.updated_budget
     paths = config.data_directory / LEDGER_NAME, config.bundle_directory / BUNDLE_COPY_NAME
-    for content in (path.read_text() for path in paths):
-        assert model.job_id in content and "assumed_budget" not in content and "updated_budget" not in content
-    for path in paths[:damaged_count]:
-        path.with_name(f"{path.name}.budgets").write_bytes(b"{")
-    if damaged_count < len(paths):
-        account = open_ledger(config).get_account(model.job_id)
-        assert (account.assumed_budget, account.updated_budget) == (expected.assumed_budget, expected.updated_budget)
-    assert start_daemon(config, CostLog()).ledger.get_lifetime_cost() == model.progress.budget
+    added_path = paths[0].with_name(f"{LEDGER_NAME}.added")
+    for name in ("assumed_budget", "updated_budget", "first_unproven_id"):
+        assert getattr(expected, name) and not any(name in path.read_text() for path in paths)
+    assert open_ledger(config).get_account(model.job_id) == expected
+    added_path.write_bytes(b"{")
+    with pytest.raises(PadsumError, match=f"{added_path.name}: .*restore or delete it"):
+        open_ledger(config)
+    added_path.unlink()
+    account = open_ledger(config).get_account(model.job_id)
+    assert replace(account, restore_count=expected.restore_count) == expected

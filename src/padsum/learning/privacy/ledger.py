@@ -14,11 +14,12 @@ from padsum.errors import PadsumError, check_format_version
 from padsum.journaled_file import JournaledFile, get_journal_path, read_journal
 from padsum.learning.cohorts import Membership
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
-from padsum.learning.privacy.added_budgets import (
-    get_added_budgets,
-    read_added_budgets,
-    replace_added_budgets,
-    write_added_budgets,
+from padsum.learning.privacy.added_fields import (
+    get_added_fields,
+    get_added_path,
+    read_added_fields,
+    replace_added_fields,
+    write_added_fields,
 )
 from padsum.learning.privacy.lifetime import LifetimeCosts
 from padsum.learning.privacy.selections import SelectionStore, compute_highest_cost
@@ -181,11 +182,11 @@ class PrivacyLedger:
             encode_snapshot = cache(partial(_encode_accounts, accounts))
             is_monotone = all(item.merge_copy(stored.get(job_id, item)) == item for job_id, item in changes.items())
             if any(
-                get_added_budgets(item) != get_added_budgets(stored.get(job_id, _EMPTY_ACCOUNT))
+                get_added_fields(item) != get_added_fields(stored.get(job_id, _EMPTY_ACCOUNT))
                 for job_id, item in changes.items()
             ):
                 for path in self._paths:
-                    write_added_budgets(path, accounts)
+                    write_added_fields(path, accounts)
             for file in self._files:
                 if is_monotone:
                     file.write_change(_encode_accounts(changes), encode_snapshot)
@@ -211,7 +212,7 @@ class PrivacyLedger:
 
 
 def _encode_accounts(accounts: dict[str, JobAccount]) -> bytes:
-    jobs = {job_id: replace_added_budgets(item) for job_id, item in accounts.items()}
+    jobs = {job_id: replace_added_fields(item) for job_id, item in accounts.items()}
     return encode_with_checksum(StoredLedger(FORMAT_VERSION, jobs), msgspec.json)
 
 
@@ -233,7 +234,10 @@ def _read_current_file(path: Path) -> dict[str, JobAccount] | None:
             raise _create_damage_error(get_journal_path(path), error) from error
         accounts = accounts or {}
         accounts |= {job_id: item.merge_copy(accounts.get(job_id, item)) for job_id, item in changes.items()}
-    return accounts and read_added_budgets(path, accounts)
+    try:
+        return accounts and read_added_fields(path, accounts)
+    except msgspec.DecodeError as error:
+        raise _create_damage_error(get_added_path(path), error) from error
 
 
 def _read_snapshot(path: Path) -> dict[str, JobAccount] | None:
