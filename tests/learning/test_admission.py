@@ -7,8 +7,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from padsum.datasets.dataset import Dataset, Examples
-from padsum.datasets.label_alignment import align_labels
 from padsum.datasets.policy import LabelPolicy, Selection, UnlistedSources
 from padsum.errors import ConfigError
 from padsum.learning import admission
@@ -129,34 +127,19 @@ def test_import_of_release_0_5_0_needs_each_label_of_the_job():
         contributor.check_job(create_model(build_job(2)))
 
 
-@pytest.mark.parametrize(("unlisted_sources", "last_value"), [(None, -1), (UnlistedSources(is_confirmed=True), 0)])
-def test_further_label_of_an_earlier_import_changes_only_the_rows_that_have_it(unlisted_sources, last_value):
-    def align_rows(label_names, rows):
-        examples = Examples(np.zeros((len(rows), 8), np.float32), np.int8(rows))
-        dataset = Dataset("test", label_names, *[examples] * 3, selection=Selection(unlisted_sources=unlisted_sources))
-        return align_labels(dataset, ["mass"]).train.labels[:, 0].tolist()
-
-    assert align_rows(("mass",), [[1], [0], [-1], [0]]) == [1, 0, -1, 0]
-    rows = [[0, 1], [0, 0], [-1, -1], [-1, 0], [1, 0]]
-    assert align_rows(("hernia", "mass"), rows) == [1, 0, -1, 0, last_value]
-
-
-def test_earlier_import_whose_labels_are_not_sorted_needs_the_labels_of_the_job():
-    """Its options or NIH's layout have decided them, so the refusal shows no record."""
-    dataset = dataclasses.replace(
-        build_dataset(20, 2), label_names=("label1", "label0"), selection=Selection(), importer_version="0.5.0"
-    )
-    with pytest.raises(JobRefusedError, match="differs from this hospital's labels; import"):
-        build_contributor(dataset=dataset).check_job(create_model(build_job(1)))
-
-
 @pytest.mark.parametrize(
     ("unlisted_sources", "site_label_count", "job_label_count"),
     [
         (UnlistedSources(others="labels", assessed_labels="all"), 2, 1),
         (UnlistedSources(others="labels", assessed_labels="all"), 1, 2),
-        (None, 2, 1),
-        (UnlistedSources(is_confirmed=True), 2, 1),
+        pytest.param(
+            None,
+            2,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=JobRefusedError, reason="An import of 0.5.0 with a further label is refused"
+            ),
+        ),
     ],
 )
 def test_finding_of_one_patient_decides_no_refusal_of_a_training_job(

@@ -13,35 +13,21 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
 from padsum.datasets.denials import NO_FINDING_NAMES, decide_normal_value, denies_finding, find_denial_pairs
 from padsum.datasets.names import get_name_key, is_negation
-from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels, may_name_records
+from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels
 
 
 def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
-    """Return `dataset` with `label_names` if its labels are or may be from its records, and otherwise unchanged.
+    """Return `dataset` with `label_names` if its labels are from its records, and otherwise unchanged.
 
     A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives. Only a
     negation, such as "no_mass", leaves that of its label.
     """
-    if may_have_added_label(dataset, label_names):
-        return _select_labels(dataset, label_names, find_doubtful_indices(dataset, label_names), label_names)
     if not has_labels_from_records(dataset.selection):
         return dataset
     aligned = dataset
     if tuple(label_names) != dataset.label_names:
         aligned = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
     return _correct_denials(dataset, aligned)
-
-
-def may_have_added_label(dataset: Dataset, label_names: Sequence[str]) -> bool:
-    """Return whether an import up to 0.5.0 has `label_names`, and further labels that single patients may have added.
-
-    Those releases sorted the labels that they took from the records, so another order is from options or a layout.
-    """
-    names, selection = dataset.label_names, dataset.selection
-    if has_labels_from_records(selection) or not may_name_records(selection) or list(names) != sorted(names):
-        return False
-    # The order of the job's labels is not compared, since that would make the further label decide a refusal.
-    return tuple(label_names) != names and set(label_names) <= set(names)
 
 
 def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
@@ -76,9 +62,7 @@ def _select_labels(
     def align_split(examples: Examples) -> Examples:
         labels = _append_absent_labels(examples).take(indices, axis=1)
         if may_imply.any():
-            # In an import up to 0.5.0, one patient can add a column that is missing in other patients' rows.
-            has_finding = examples.labels != 0 if has_labels_from_records(dataset.selection) else examples.labels == 1
-            labels[(labels == 0) & (has_finding @ may_imply)] = MISSING_LABEL
+            labels[(labels == 0) & ((examples.labels != 0) @ may_imply)] = MISSING_LABEL
         return replace(examples, labels=labels)
 
     train, validation, test = map(align_split, dataset.splits.values())
@@ -130,12 +114,6 @@ def find_further_indices(dataset: Dataset, label_names: Sequence[str]) -> list[i
     """Return the columns of the findings outside `label_names`. A map can add the label "normal", which is none."""
     indices, names = find_label_indices(dataset, label_names), dataset.label_names
     return [index for index, name in enumerate(names) if index not in indices and name not in NO_FINDING_NAMES]
-
-
-def find_doubtful_indices(dataset: Dataset, label_names: Sequence[str]) -> list[int]:
-    """Return those of `find_further_indices` whose cases lose their negatives. A confirmed import keeps them all."""
-    unlisted = dataset.selection.unlisted_sources
-    return [] if unlisted is not None and unlisted.is_confirmed else find_further_indices(dataset, label_names)
 
 
 def describe_dropped_label(dataset: Dataset, label_names: Sequence[str]) -> str | None:

@@ -14,7 +14,7 @@ from padsum.datasets.earlier_imports import (
     has_unconfirmed_negatives,
     has_unreported_negatives,
 )
-from padsum.datasets.label_alignment import describe_dropped_label, may_have_added_label
+from padsum.datasets.label_alignment import describe_dropped_label
 from padsum.datasets.policy import (
     describe_policy_difference,
     describe_relabeled_source,
@@ -202,7 +202,7 @@ def check_compatibility(
                 + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
             )
         own_values |= get_data_fields(job, dataset)
-        if has_labels_from_records(dataset.selection) or may_have_added_label(dataset, job.labels):
+        if has_labels_from_records(dataset.selection):
             own_values.pop("labels", None)  # See `align_labels`.
     for name, value in own_values.items():
         if getattr(job, name) != value:
