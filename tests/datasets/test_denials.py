@@ -87,3 +87,24 @@ def test_archive_with_a_normal_class_beside_a_denial_is_refused(tmp_path):
     np.savez(path := tmp_path / "source.npz", patient_ids=[1, 2, 3], **arrays)
     with pytest.raises(DataError, match="class 'normal', which may or may not mean 'no_pneumonia'"):
         api.import_data(path, tmp_path / "data", backbone="embeddings:x")
+
+
+@pytest.mark.parametrize(
+    ("labels", "map_rows", "value"),
+    [
+        (("covid_pneumonia", "non_covid_pneumonia"), "", 0),
+        (("small_cell_carcinoma", "non_small_cell_carcinoma"), "", 0),
+        (("covid", "non_covid"), "normal,", 0),
+        (("scoliosis", "noscoliosis"), "", -1),
+    ],
+)
+def test_normal_image_is_negative_for_a_pair_only_if_both_labels_are_findings(tmp_path, labels, map_rows, value):
+    cells, expected = [*labels, "normal"], [[1, 0], [0, 1], [0, value]]
+    assert import_values(tmp_path, cells, *labels, map_rows=map_rows) == expected
+    for align in (align_labels, align_counted_labels):
+        assert align_cells(tmp_path, cells, labels, align, map_rows=map_rows) == expected
+
+
+def test_other_finding_is_not_negative_for_an_unlisted_disease_and_its_absence(tmp_path):
+    labels, expected = ("scoliosis", "no_scoliosis", "hernia"), [[1, 0, 0], [0, 1, 0], [0, -1, 1]]
+    assert import_values(tmp_path, labels, *labels) == align_cells(tmp_path, labels, labels) == expected

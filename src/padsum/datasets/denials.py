@@ -44,10 +44,17 @@ def denies_finding(label: str, finding: str) -> bool:
     return get_name_key(finding) in _list_denied_keys(label)
 
 
-def find_denial_pairs(names: Sequence[str]) -> list[tuple[int, int]]:
-    """Return the indices of each finding and of a label that denies it."""
+def find_denial_pairs(names: Sequence[str], labels_by_source: Mapping[str, Sequence[str]]) -> list[tuple[int, int]]:
+    """Return the indices of each finding and of a label that denies it. No image is negative for both."""
     indices = {get_name_key(name): index for index, name in enumerate(names)}
-    return [(indices[key], index) for index, name in enumerate(names) for key in _list_denied_keys(name) & {*indices}]
+    pairs = [(indices[key], index) for index, name in enumerate(names) for key in _list_denied_keys(name) & {*indices}]
+    return [pair for pair in pairs if not _is_known_finding(names[pair[1]], labels_by_source)]
+
+
+def _is_known_finding(label: str, labels_by_source: Mapping[str, Sequence[str]]) -> bool:
+    """Return whether a negation is a finding by its name, as "non_covid_pneumonia" is, or by the row for "normal"."""
+    is_decided = bool(labels_by_source.keys() & NO_FINDING_NAMES or _FINDING_PATTERN.fullmatch(normalize_name(label)))
+    return is_decided and decide_normal_value(label, labels_by_source) == 0
 
 
 def may_include_normal(label: str) -> bool:

@@ -74,7 +74,7 @@ def _correct_denials(dataset: Dataset, aligned: Dataset) -> Dataset:
     names, label_map = aligned.label_names, dataset.selection.label_map
     normal_values = {index: decide_normal_value(name, label_map) for index, name in enumerate(names)}
     normal_values = {index: value for index, value in normal_values.items() if value != 0}
-    pairs = find_denial_pairs(names)
+    pairs = find_denial_pairs(names, label_map)
     if not (normal_values or pairs):
         return aligned
     indices = find_further_indices(dataset, ())

@@ -274,9 +274,8 @@ def _set_normal_values(
                 f"--label-map, below the header `source,label`, write `normal,{name}` if they are, and else `normal,`"
             )
         column[is_selected] = value
-    for index, denial_index in find_denial_pairs(names):
-        if includes_normal(names[denial_index]):
-            values[(values[:, index] == NEGATIVE) & (values[:, denial_index] == NEGATIVE), denial_index] = UNKNOWN
+    for index, denial_index in find_denial_pairs(names, label_map.labels_by_source):
+        values[(values[:, index] == NEGATIVE) & (values[:, denial_index] == NEGATIVE), denial_index] = UNKNOWN
 
 
 def _is_inconclusive(name: str, code: int, label_map: LabelMap) -> bool:
