@@ -1,5 +1,7 @@
 """A table of findings that was imported without --label is read with a job's labels."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from typer.testing import CliRunner
@@ -13,10 +15,13 @@ from padsum.datasets.summary import describe_dataset
 from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.local_work import compute_result
 from padsum.learning.model import create_model
 from padsum.learning.plugins.prediction import align_dataset, create_predictor
-from padsum.learning.weights import get_weights
+from padsum.learning.weights import Weights, get_weights
+from padsum.operations.study_jobs import build_evaluation_job
 from tests.support.images import write_images
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_contributor
 
 JOB_LABELS = ("mass", "hernia", "effusion")
@@ -166,3 +171,17 @@ def test_exported_model_is_not_measured_without_the_negatives_that_have_further_
     dataset, _ = import_cells(tmp_path, ["mass", "normal", "pneumothorax"] * 4, absent="negative")
     with pytest.raises(PadsumError, match=r"^4 images have findings .*pneumothorax.*--other-findings"):
         align_dataset(api.build_job(**get_job_fields(dataset) | {"labels": labels}), dataset)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an evaluation omits the images with a further finding")
+def test_evaluation_job_measures_the_negatives_that_have_further_findings(tmp_path):
+    dataset, rows = import_cells(tmp_path, ["mass", "normal", "pneumothorax"], absent="negative")
+    job = api.build_job(**get_job_fields(dataset) | {"labels": ["mass"]})
+    weights = Weights(job, create_model(job).parameters, 40)
+    model = create_model(build_evaluation_job(weights, {"include_train": True}), weights.parameters)
+    with mock.patch("padsum.learning.contributor.compute_result", wraps=compute_result) as compute:
+        build_contributor(dataset=dataset).compute(model)
+    mass_value, normal_value, further_value = compute.call_args.args[1].train.labels[rows, 0]
+    assert (mass_value, normal_value) == (1, 0)
+    with mark_known_issue():
+        assert further_value == 0
