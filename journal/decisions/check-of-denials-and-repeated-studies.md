@@ -12,7 +12,7 @@ By a model that did not write those changes. Each cluster had 12 hospitals as se
 
 | Change | Run | Result |
 |---|---|---|
-| [A normal image and a negation](../bugs/normal-image-was-negative-for-a-negation.md) | 72 names, and 19 tables with both releases | Tables without a negated label have 0.5.0's values. `pneumonia_false`, `negative`, `control` and French or Spanish negations are not recognized |
+| [A normal image and a negation](../bugs/normal-image-was-negative-for-a-negation.md) | 72 names, and 20 tables with both releases, of which both refuse two | Tables without a negated label have 0.5.0's values. `pneumonia_false`, `negative`, `control` and French or Spanish negations are not recognized |
 | The same | 50 spreadsheet variants of one table | 33 gave the same values, and the others an error |
 | [A repeated study](../bugs/repeated-study-misses-a-new-import.md) | No change, a killed leader, a restarted hospital, an import before the study | No second job |
 | The same | One site's import, alone, before a leader's kill, or before a restart of all coordinators | One new job |
