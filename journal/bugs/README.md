@@ -106,6 +106,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
 - [A draining queue kept the model of every finished job](draining-queue-keeps-models.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [On a scarce shared pool, early replacements starved a link](early-replacement-starved-a-link.md)
 - [Early stopping cut a Flower server's schedule short](early-stopping-cut-a-schedule.md)
 - [Early stopping that demands large gains cut a schedule short](early-stopping-with-large-gains.md)
 - [An edit reached a running Flower job](edit-reached-a-forked-call.md)
@@ -120,6 +121,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
 - [An evaluation gave the AUC of nine hospitals as that of 22](evaluation-hid-failed-sites.md)
+- [An evaluation omits the images with a further finding](evaluation-omits-hard-negatives.md)
 - [An evaluation ran other code than the model's](evaluation-with-other-module-code.md)
 - [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
 - [A valid read-only operator hid another's expired certificate](expired-operator-beside-read-only.md)
@@ -134,6 +136,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A job that the leader had paused for an error left the status healthy](failed-job-leaves-status-healthy.md)
 - [A failed start of a large job left the disks "full"](failed-large-start-left-disks-full.md)
 - [A failing `predict` spent the whole budget](failing-predict-spent-the-budget.md)
+- [A false report of a lost update hid a real one](false-report-hid-a-lost-update.md)
 - [`--set trainer_options.augment=False` was true](false-was-a-true-text.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
 - [A column of findings was ignored as history](finding-column-taken-for-history.md)
@@ -143,6 +146,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [A finished job without a reachable model was listed as running](finished-job-without-a-model-was-running.md)
 - [Just after a start, a job that fits a trunk was refused](first-rate-refused-a-job-on-a-trunk.md)
+- [The status named a shortage while the devices' links were starting](first-rates-named-a-shortage.md)
 - [At a hospital, `client_fn` ran before the fork](flower-client-created-before-the-fork.md)
 - [A `client_fn` that runs once per process never trained](flower-client-function-ran-once.md)
 - [One Flower client served a whole job](flower-client-reused.md)
@@ -157,6 +161,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A Flower client's scores can depend on its training records](flower-scores-depend-on-training-records.md)
 - [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
+- [Two Flower servers gave a hospital other values than under Flower](flower-server-values-differed.md)
 - [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
 - [Variances that an earlier release had missed stayed negative](flower-unmarked-variances.md)
 - [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
@@ -173,10 +178,12 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [The status reported a damaged file on a disk that was only full](full-disk-counted-as-damage.md)
 - [A full disk was taken for a device that drops keys](full-disk-started-call-turns.md)
+- [A further label of an import of 0.5.0 decides a refusal](further-label-of-an-earlier-import-decided-a-refusal.md)
 - [The import misread further spellings of a view or an age](further-spellings-of-views-and-ages.md)
 - [A file that a wrong clock had dated blocked all device key](future-file-time-blocked-device-key.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [Reports and exports called a given model private](given-model-called-private.md)
+- [Cohort and sparse graph jobs buffered a trunk's unused links](graph-buffered-unused-trunk-links.md)
 - [A contributor that drew no pad passed no snapshot check](graph-contributor-without-draw.md)
 - [A sparse graph with fewer hubs than its degree stopped all rounds](graph-degree-above-hubs.md)
 - [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
@@ -185,6 +192,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A change of leader made a late job healthy](handover-hid-a-late-job.md)
 - [A handover refused a follower that had just joined](handover-refused-lagging-follower.md)
 - [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
+- [A handshake per key request lost rounds until the commit of cluster version 2](handshakes-before-the-commit-lost-rounds.md)
 - [A large built-in head took 22 bytes per parameter, not 13](head-step-exceeded-documented-memory.md)
 - [A column of history beside the findings was refused](history-column-refused.md)
 - [Paced jobs chose holders that overloaded a trunk](holders-overload-a-trunk.md)
@@ -196,6 +204,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A model on a BEiT backbone trained, but had no ONNX export](hugging-face-position-bias-export.md)
 - [A hung write of the audit log froze the daemon](hung-audit-write-froze-the-daemon.md)
 - [A leader's hung disk and a dead follower paused the rounds](hung-leader-with-a-dead-follower.md)
+- [A hospital's hung disk was not named, and lost further rounds](hung-site-disk-was-not-named.md)
 - [A server with a hung write did not exit on SIGTERM](hung-write-blocks-the-exit.md)
 - [One record could make a plug-in's failure public](import-error-revealed-record.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
@@ -214,6 +223,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [One job's error crashed every leader in turn](job-error-crashes-every-leader.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [Long round IDs shifted the columns of the job list](job-list-misaligned-after-recovery.md)
+- [After a job's update, 0.5.0 could not read a hospital's ledger](job-update-made-ledger-unreadable.md)
 - [A job without a model stayed current at the sites](job-without-model-stays-current-at-sites.md)
 - [A job without a model was "on time"](job-without-model-was-on-time.md)
 - [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
@@ -227,6 +237,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [JPEG data with unusual subsampling was refused](jpeg-subsampling-refused.md)
 - [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
+- [Before the commit, a slow key server tripled a round's time](key-calls-before-the-commit-took-two-round-trips.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A key server that had forgotten its draws let two uploads count under one plan](key-server-forgot-its-draws.md)
 - [A job's key share was wrong for minutes](key-share-lags.md)
@@ -262,6 +273,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A lost site.toml permitted a removed trainer](lost-settings-file-permitted-a-trainer.md)
 - [Unpaced jobs stayed slow after two kinds of fault](low-rates-after-faults.md)
 - [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
+- [Lower bounds of the devices' rates refused jobs that fit](lower-bounds-of-rates-refused-jobs.md)
 - [`dataset.json` had no checksum, and `site personalize` took labels of any meaning](manifest-and-personalization-unchecked.md)
 - [A resumed snapshot of a hospital's memory repeated its pads](memory-snapshots.md)
 - [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
@@ -272,6 +284,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
 - [Errors for `squeeze()` and recurrent layers named no cause](module-errors-without-a-cause.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
+- [A module with `BCELoss` could not be loaded](module-with-bceloss-was-refused.md)
 - [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
 - [A module without any gradient finished its job as a success](module-without-gradient.md)
 - [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
@@ -281,6 +294,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A table with "no pneumonia" gave a job only its cases](negated-finding-lost-its-negatives.md)
 - [`pneumonia; ruled out` was a positive](negation-as-list-item.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
+- [A class "Negative for Pneumonia" counted as pneumonia](negative-for-class-was-inverted.md)
 - [A finding with a row in the map still became a wrong negative](negatives-despite-a-row-in-the-map.md)
 - [Another backbone skipped the check for new pseudonyms](new-backbone-skipped-stable-id-check.md)
 - [A new bundle read the patients whom the former one had left out](new-bundle-read-moved-patients.md)
@@ -320,6 +334,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A module with an `orthogonal` layer trained, but had no ONNX export](orthogonal-layer-export.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [PadChest's own table was refused](padchest-table-refused.md)
+- [A pair such as `covid_pneumonia` and `non_covid_pneumonia` lost its normal negatives](pair-of-findings-lost-its-normal-negatives.md)
 - [Patients were merged, or counted twice](patient-identity.md)
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [Another spelling of a patient ID spent a second budget](patient-spelling-changes-split.md)
@@ -434,7 +449,8 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A holder that was resumed without its disk repeated a grant](resumed-holder-repeated-a-grant.md)
 - [A hospital that was resumed with its disk repeated a buffered pad](resumed-hospital-repeated-a-buffered-pad.md)
 - [A recovered job resumed without a privacy budget](resumed-job-without-budget.md)
-- [A resumed key server reveals key that its first run has sent](resumed-key-server-reuses-tls-nonces.md)
+- [A resumed key server revealed key that its first run had sent](resumed-key-server-reuses-tls-nonces.md)
+- [Two runs from a snapshot started the same TLS handshake](resumed-node-repeated-a-handshake.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
 - [A retired coordinator's token still opened the dashboard](retired-coordinator-kept-the-dashboard.md)
 - [Retired coordinators were still listed, and crashed `replace-key`](retired-coordinators-stayed-members.md)
@@ -460,7 +476,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
 - [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
-- [A save awaits too few witnesses if there are few hubs (open)](save-awaits-too-few-witnesses.md)
+- [A save awaited too few witnesses if there were few hubs](save-awaits-too-few-witnesses.md)
 - [`site sent` omitted some saved rounds](saved-rounds-missing-from-record.md)
 - [A secondary diagnosis was dropped](second-column-of-findings.md)
 - [A job that waited for the statistic trained unwhitened after its repeat](second-first-job-missed-the-repeat.md)
@@ -472,6 +488,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
 - [Every segment repeated the costs of all ended jobs](segments-repeated-all-costs.md)
 - [The sensitive threshold flagged nearly every image, or missed tied positives](sensitive-threshold-flagged-everything.md)
+- [The sensitive threshold is lower than the AUC makes necessary](sensitive-threshold-ignored-the-auc.md)
 - [The sensitive threshold missed twice as many cases as stated](sensitive-threshold-missed-its-target.md)
 - [The copy of the sent record cost a site its last model, its next job, and its totals](sent-copy-harmed-the-site.md)
 - [Some valid settings could not be signed or sent](settings-that-no-message-holds.md)
@@ -495,6 +512,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A site's map made a finding positive that the job's data has as negative](site-map-made-a-negative-finding-positive.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [In a graph, a spare site's slow disk delayed the rounds](slow-disk-delayed-a-graph.md)
 - [A site with late grants was suspended, and could stop a graph for good](slow-holder-without-grants.md)
 - [Hubs with a slow disk lost closed rounds while they stored the entry](slow-hubs-lost-rounds-while-storing-the-entry.md)
 - [One slow key server of four nearly stopped training](slow-key-server-readmitted.md)

@@ -33,4 +33,12 @@ The list of asserting operators is by name, and can miss one. It also holds harm
 
 ## Check on a GPU
 
-`tests/learning/pytorch/test_devices.py`, `tests/datasets/backbones/test_hugging_face.py` and `benchmarks/gpu_modules.py` are the check. They have not run on a GPU, since none was available; without one, the first runs on a second copy on the CPU.
+`tests/learning/pytorch/test_devices.py`, `tests/datasets/backbones/test_hugging_face.py` and `benchmarks/gpu_modules.py` are the check. Without a GPU, the first runs on a second copy on the CPU.
+
+They first ran on a GPU for 0.6.0: one NVIDIA H200 with PyTorch 2.11 and Python 3.12. Nothing needed a fix. Of that file and `tests/datasets/backbones`, 57 tests passed, and one skipped without the real X-rays.
+The two tests of `timm:` failed, because that machine could not download their weights.
+
+| Three alternating runs | Images per second, one CPU core | GPU | Largest difference |
+|---|---|---|---|
+| A random backbone of DINOv2-small's shape, 32 images | 10 | 1,701 to 1,872 | 1e-5 |
+| Clipped gradients of a module on pixels, 500 images | 42 to 46 | 1,930 to 2,001 | 3.8e-6 |
