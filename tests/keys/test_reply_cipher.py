@@ -3,6 +3,7 @@ from aiohttp import ClientWebSocketResponse, WSServerHandshakeError
 from msgspec.structs import replace
 
 from padsum.key_server import application
+from padsum.keys.batch import read_health
 from padsum.keys.reply_cipher import OVERHEAD_BYTES, SECRET_HEADER, decrypt_reply, encrypt_reply
 from padsum.keys.wire import SOCKET_PATH
 from padsum.operations.authority import load_authority
@@ -50,10 +51,23 @@ async def test_socket_from_before_the_commit_carries_no_key(network, monkeypatch
 async def test_unencrypted_reply_gives_no_pad(network, monkeypatch):
     monkeypatch.setattr(application, "encrypt_reply", lambda _, reply: reply)
     client = network.create_client(0)
-    # A later reply to the first probe would clear the problem.
-    await client._sources_by_peer[1].endpoint._probe_task
     assert not await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
     assert any(SECRET_HEADER in problem.detail for problem in client.list_problems())
+
+
+@pytest.mark.parametrize("needs_encryption", [True, False])
+async def test_unencrypted_replies_remain_a_problem_until_a_call_succeeds(network, monkeypatch, needs_encryption):
+    """The status would otherwise blame the links. Without encryption, as at a server of 0.5.0, a draw has no socket."""
+    client = network.create_client(0)
+    source = client._sources_by_peer[1]
+    with monkeypatch.context() as patch:
+        patch.setattr(application, "encrypt_reply", lambda _, reply: reply)
+        assert await source.read_stock([1], 25) is None
+        assert await read_health(source.endpoint)
+        assert any(SECRET_HEADER in problem.detail for problem in client.list_problems())
+    source.set_committed(needs_encryption)
+    assert await client.draw_pads(1, [1], PAD_BYTES, 25, 25, b"plan", WAIT_TIMEOUT_S)
+    assert not any(SECRET_HEADER in problem.detail for problem in client.list_problems())
 
 
 @pytest.mark.parametrize("header_value", ["", "00", "x" * 64, "00" * 33])

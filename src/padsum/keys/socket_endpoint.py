@@ -21,6 +21,7 @@ from padsum.keys.wire import (
     SOCKET_TRAILER,
     get_max_reply_bytes,
 )
+from padsum.protocol.key_messages import KeyProblemCause
 from padsum.system_errors import describe_error
 from padsum.transport.http_client import create_connector
 from padsum.transport.http_pool import HANDSHAKE_RESET_TEXT
@@ -59,6 +60,8 @@ class SocketEndpoint(Endpoint):
     async def _transfer_bytes(
         self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
     ) -> tuple[int, bytearray]:
+        if not self.encrypts_replies:
+            self.problems.clear_problem(KeyProblemCause.ERROR_REPLIES, call=SOCKET_PATH)
         # A socket for a single call would add a round trip.
         if body is None or path not in SOCKET_CALL_PATHS or transfer.needs_new_connection:
             return await super()._transfer_bytes(path, body, max_reply_bytes, transfer)
@@ -105,10 +108,14 @@ class SocketEndpoint(Endpoint):
             try:
                 reply = decrypt_reply(secret, message.data) if secret else message.data
             except ValueError as error:
-                raise ConnectionError(f"{error}: a proxy has removed that header, or the reply is forged") from None
+                detail = f"{error}: a proxy has removed that header, the server runs 0.5.0, or the reply is forged"
+                # The server still answers probes, and each of those ends the problem UNREACHABLE.
+                self.problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, call=SOCKET_PATH)
+                raise ConnectionError(detail) from None
         except BaseException:
             self.start_task(socket.close())
             raise
+        self.problems.clear_problem(KeyProblemCause.ERROR_REPLIES, call=SOCKET_PATH)
         self._idle_sockets.append(_IdleSocket(socket, secret, get_monotonic_time()))
         status, self.roster_version = SOCKET_TRAILER.unpack(reply[-SOCKET_TRAILER.size :])
         return status, bytearray(memoryview(reply)[: -SOCKET_TRAILER.size])
