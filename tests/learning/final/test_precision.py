@@ -30,9 +30,14 @@ def test_interval_holds_for_heavy_tails_under_the_noise_of_14_labels():
     assert sum(item is not None and item.low > expected for item, expected in results) <= 1
 
 
-def test_shown_intervals_hold_for_a_rare_label_with_ties_under_the_noise_of_14_labels():
+def test_rare_label_with_ties_has_no_auprc_under_the_noise_of_14_labels():
     results = [measure_report("relu", 3.5, 0.1, np.random.default_rng(seed)) for seed in range(7000, 7020)]
-    assert all(item is None or item.low <= expected for item, expected in results)
+    assert [item for item, _ in results] == [None] * 20
+
+
+def test_intervals_hold_for_ties_at_the_lowest_shown_prevalence_of_14_labels():
+    results = [measure_report("relu", 3.5, 0.22, np.random.default_rng(seed)) for seed in range(7000, 7020)]
+    assert sum(item.low <= expected <= item.high for item, expected in results) >= 19
 
 
 @pytest.mark.parametrize(("deviation", "prevalence"), [(3.5, 0.25), (1.0, 0.1)])
