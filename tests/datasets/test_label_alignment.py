@@ -9,7 +9,12 @@ from typer.testing import CliRunner
 from padsum import api
 from padsum.cli.main import create_app
 from padsum.datasets.dataset import get_job_fields
-from padsum.datasets.label_alignment import align_counted_labels, align_labels, find_further_indices
+from padsum.datasets.label_alignment import (
+    align_counted_labels,
+    align_labels,
+    find_further_indices,
+    list_undecided_findings,
+)
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.summary import describe_dataset
 from padsum.errors import PadsumError
@@ -34,6 +39,8 @@ def import_cells(directory, cells, map_rows="", header="file,findings", **option
     (directory / "map.txt").write_text(f"source,label\n{map_rows}")
     write_images(directory, [f"{index}.png" for index in range(len(cells))])
     options |= {"patient_pattern": r"(\d+)\.png", "validation_fraction": 0, "test_fraction": 0}
+    if options.get("absent") == "negative":
+        options.setdefault("other_findings", "missing")
     label_map_path = directory / "map.txt" if map_rows else None
     report = api.import_data(directory, directory / "dataset", label_map_path=label_map_path, **options)
     return report.dataset, np.argsort(np.argsort(report.source.patient_indices))
@@ -173,15 +180,67 @@ def test_exported_model_is_not_measured_without_the_negatives_that_have_further_
         align_dataset(api.build_job(**get_job_fields(dataset) | {"labels": labels}), dataset)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an evaluation omits the images with a further finding")
-def test_evaluation_job_measures_the_negatives_that_have_further_findings(tmp_path):
-    dataset, rows = import_cells(tmp_path, ["mass", "normal", "pneumothorax"], absent="negative")
+def get_evaluated_values(dataset, rows):
     job = api.build_job(**get_job_fields(dataset) | {"labels": ["mass"]})
     weights = Weights(job, create_model(job).parameters, 40)
     model = create_model(build_evaluation_job(weights, {"include_train": True}), weights.parameters)
     with mock.patch("padsum.learning.contributor.compute_result", wraps=compute_result) as compute:
         build_contributor(dataset=dataset).compute(model)
-    mass_value, normal_value, further_value = compute.call_args.args[1].train.labels[rows, 0]
-    assert (mass_value, normal_value) == (1, 0)
+    return compute.call_args.args[1].train.labels[rows, 0].tolist()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"absent": "negative", "other_findings": "negative"},
+        {"other_findings": "negative"},
+        {"map_rows": "mass,mass\npneumothorax,pneumothorax"},
+        {"header": "ImageID,Labels,ImageDir,Projection"},
+    ],
+    ids=["complete readings", "option", "label map", "PadChest"],
+)
+def test_evaluation_job_measures_the_negatives_that_have_further_findings(tmp_path, options):
+    dataset, rows = import_cells(tmp_path, ["mass", "normal", "pneumothorax"], **options)
+    assert get_evaluated_values(dataset, rows) == [1, 0, 0]
+    job = api.build_job(**get_job_fields(dataset) | {"labels": ["mass"]})
+    assert align_dataset(job, dataset).train.labels[rows, 0].tolist() == [1, 0, 0]
+    assert list_undecided_findings(dataset, ["mass"]) == []
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an evaluation omits the images with a further finding")
+def test_evaluation_job_omits_no_negative_after_an_import_without_options(tmp_path):
+    values = get_evaluated_values(*import_cells(tmp_path, ["mass", "normal", "pneumothorax"]))
+    assert values[:2] == [1, 0]
     with mark_known_issue():
-        assert further_value == 0
+        assert values[2] == 0
+
+
+def test_import_of_complete_readings_requires_a_meaning_for_further_findings(tmp_path):
+    with pytest.raises(PadsumError, match=r"covid, pneumonia\. .*--label-map.*--other-findings negative"):
+        import_cells(tmp_path, ["pneumonia", "normal", "covid"], absent="negative", other_findings=None)
+
+
+@pytest.mark.parametrize("added_cells", [[], ["effusion"], ["kaposi sarcoma"]])
+def test_further_finding_is_not_negative_for_a_label_with_a_related_name(tmp_path, added_cells):
+    cells, options = ["lung mass", "edema", "hernia", *added_cells], {"other_findings": "negative"}
+    assert align_cells(tmp_path, cells, **options)[:3] == [[-1, 0, 0], [0, 0, 0], [0, 1, 0]]
+
+
+def test_further_finding_is_not_negative_for_the_absence_of_a_disease(tmp_path):
+    values = align_cells(tmp_path, ["mass", "normal", "edema"], ("no_mass",), other_findings="negative")
+    assert values == [[0], [1], [-1]]
+
+
+@pytest.mark.parametrize(
+    ("options", "cells"),
+    [
+        ({"other_findings": "negative"}, ["mass", "normal"]),
+        ({"other_findings": "negative"}, ["mass", "normal", "tumor"]),
+        ({"map_rows": "mass,mass\nneoplasm,mass\nneoplasm,tumor"}, ["mass", "normal", "tumor"]),
+    ],
+)
+def test_site_refuses_a_job_whose_subtype_may_be_a_negative_further_finding(tmp_path, options, cells):
+    dataset, _ = import_cells(tmp_path, cells, **options)
+    job = api.build_job(**get_job_fields(dataset) | {"labels": ["mass"], "label_map": {"tumor": ["mass"]}})
+    with pytest.raises(JobRefusedError, match="`tumor,mass`"):
+        build_contributor(dataset=dataset).check_job(create_model(job))

@@ -122,7 +122,11 @@ def test_site_that_may_count_a_source_of_the_job_as_negative_refuses_whatever_it
     [
         ("file,patient,pneumonia,Consolidation", ["1,0", "0,1"], {}),
         ("Image Index,Patient ID,Finding Labels", ["Pneumonia", "No Finding"], {}),
-        ("file,patient,findings", ["pneumonia", "consolidation"], {"label_names": (), "absent": "negative"}),
+        (
+            "file,patient,findings",
+            ["pneumonia", "consolidation"],
+            {"label_names": (), "absent": "negative", "other_findings": "missing"},
+        ),
     ],
     ids=["column", "NIH", "own label"],
 )
@@ -261,7 +265,7 @@ def test_normal_image_is_no_negative_for_a_negation_that_is_the_only_label(tmp_p
 
 @pytest.mark.parametrize(("absent", "has_warning"), [(None, True), ("negative", False)])
 def test_job_start_says_that_its_own_data_set_would_refuse_the_job(tmp_path, absent, has_warning):
-    import_site(tmp_path, ["pneumonia", "mass"], label_names=(), absent=absent)
+    import_site(tmp_path, ["pneumonia", "mass"], label_names=(), absent=absent, other_findings=absent)
     (directory,) = (path.parent for path in tmp_path.rglob("dataset.json"))
     result = run_padsum("job", "start", tmp_path / "no-bundle", "--data", directory, expected_exit_code=2)
     assert ("--absent negative" in result.stdout) == has_warning

@@ -50,7 +50,10 @@ AbsentOption = Annotated[
 ]
 OtherFindingsOption = Annotated[
     Literal["missing", "negative"] | None,
-    typer.Option(help="What a finding that is neither a label nor in --label-map means for the labels."),
+    typer.Option(
+        help="What a finding that is neither a label nor in --label-map means for the labels. Without --label, "
+        "those are a job's labels."
+    ),
 ]
 FindingsColumnOption = Annotated[str | None, typer.Option(help="The column that names the findings that are present.")]
 VoteOption = Annotated[

@@ -3,37 +3,60 @@
 One patient can add such a label, so each row's values follow from that row, and no difference causes an error.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Dataset, Examples
-from padsum.datasets.denials import NO_FINDING_NAMES, decide_normal_value, denies_finding, find_denial_pairs
-from padsum.datasets.names import get_name_key, is_negation
-from padsum.datasets.policy import has_labels_from_records, list_undeclared_labels
+from padsum.datasets.denials import (
+    NO_FINDING_NAMES,
+    decide_normal_value,
+    denies_finding,
+    find_denial_pairs,
+    may_include_normal,
+)
+from padsum.datasets.names import find_related_names, get_name_key, is_negation
+from padsum.datasets.policy import Selection, has_labels_from_records, list_target_keys, list_undeclared_labels
 
 
 def align_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """Return `dataset` with `label_names` if its labels are from its records, and otherwise unchanged.
 
-    A further finding may be a synonym or a subtype of any of `label_names`, so its rows have no negatives. Only a
-    negation, such as "no_mass", leaves that of its label.
+    The rows of a further finding keep only the negatives that `_may_imply_label` permits.
     """
     if not has_labels_from_records(dataset.selection):
         return dataset
     aligned = dataset
     if tuple(label_names) != dataset.label_names:
-        aligned = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), label_names)
+        may_imply_label = partial(_may_imply_label, dataset.selection)
+        aligned = _select_labels(dataset, label_names, find_further_indices(dataset, label_names), may_imply_label)
     return _correct_denials(dataset, aligned)
+
+
+def _may_imply_label(selection: Selection, finding: str, label: str) -> bool:
+    """Return whether `finding` may be a synonym or a subtype of `label`, given the import's options and both names."""
+    is_negative = selection.unlisted_sources is not None and selection.unlisted_sources.are_further_labels_negative
+    is_mapped = get_name_key(finding) in list_target_keys(selection) and not list_undeclared_labels(selection, [label])
+    if not (is_negative or is_mapped) or may_include_normal(label):  # An image of "edema" may be one of "no_mass".
+        return True
+    return bool(find_related_names(label, [finding], includes_parents=True))
+
+
+def list_undecided_findings(dataset: Dataset, label_names: Sequence[str]) -> list[str]:
+    """Return the further findings whose rows `align_labels` may leave without a negative."""
+    names = [dataset.label_names[index] for index in find_further_indices(dataset, label_names)]
+    return [name for name in names if any(_may_imply_label(dataset.selection, name, label) for label in label_names)]
 
 
 def align_counted_labels(dataset: Dataset, label_names: Sequence[str]) -> Dataset:
     """Return `dataset` with `label_names`. An image with a finding is a negative only for a declared label."""
     undeclared_names = list_undeclared_labels(dataset.selection, label_names)
-    aligned = _select_labels(dataset, label_names, find_further_indices(dataset, ()), undeclared_names)
+    finding_indices = find_further_indices(dataset, ())
+    aligned = _select_labels(dataset, label_names, finding_indices, lambda _, label: label in undeclared_names)
     return _correct_denials(dataset, aligned) if has_labels_from_records(dataset.selection) else aligned
 
 
@@ -47,15 +70,18 @@ def declare_own_labels(dataset: Dataset) -> Dataset:
 
 
 def _select_labels(
-    dataset: Dataset, label_names: Sequence[str], finding_indices: Sequence[int], undecided_names: Collection[str]
+    dataset: Dataset,
+    label_names: Sequence[str],
+    finding_indices: Sequence[int],
+    may_imply_label: Callable[[str, str], bool],
 ) -> Dataset:
-    """A row with a finding of `finding_indices` is negative for none of `undecided_names` that it does not negate."""
+    """A row with a finding of `finding_indices` is negative for no label that it may imply and does not negate."""
     indices = find_label_indices(dataset, label_names)
     may_imply = np.zeros((len(dataset.label_names), len(label_names)), bool)
     for index in finding_indices:
         name = dataset.label_names[index]
         may_imply[index] = [
-            label in undecided_names and not (is_negation(name, label) or denies_finding(label, name))
+            may_imply_label(name, label) and not (is_negation(name, label) or denies_finding(label, name))
             for label in label_names
         ]
 
@@ -118,9 +144,7 @@ def find_further_indices(dataset: Dataset, label_names: Sequence[str]) -> list[i
 
 def describe_dropped_label(dataset: Dataset, label_names: Sequence[str]) -> str | None:
     """Return one of `label_names` that `dataset` lacks even if records have it. That follows from options alone."""
-    label_map = dataset.selection.label_map
-    target_keys = {get_name_key(name) for names in label_map.values() for name in names}
-    dropped_keys = set(map(get_name_key, label_map)) - target_keys
+    dropped_keys = set(map(get_name_key, dataset.selection.label_map)) - list_target_keys(dataset.selection)
     for name in label_names:
         if get_name_key(name) in dropped_keys:
             return f"job.labels has {name!r}, which the data set's --label-map renames or ignores"

@@ -249,11 +249,30 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     else:
         is_complete = options.absent == "negative" or (options.absent is None and _has_public_findings(table))
         mapped_labels = tuple(sorted(label_map.list_labels()))
-        unlisted_sources = UnlistedSources((), "labels", "all" if is_complete else mapped_labels)
+        unlisted_sources = UnlistedSources(
+            (),
+            "labels",
+            "all" if is_complete else mapped_labels,
+            are_further_labels_negative=other_meaning == "negative",
+        )
+        if is_complete and other_meaning is None:
+            _check_further_labels(table, label_names, mapped_labels)
         _apply_policy(absent_labels := np.array(absent_codes, np.int8)[cell_indices], policy, [])
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
     is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
     return Labels(label_names, values, policy, notes, unlisted_sources, None if has_lists else is_normal, absent_labels)
+
+
+def _check_further_labels(table: LabelTable, label_names: Sequence[str], mapped_labels: Sequence[str]) -> None:
+    """Refuse complete readings whose images a job may omit. A site's refusal of that job would reveal a finding."""
+    decided_keys = set(map(get_name_key, (*mapped_labels, *NO_FINDING_NAMES)))
+    if names := [name for name in label_names if get_name_key(name) not in decided_keys]:
+        raise DataError(
+            f"{table.path} has findings that may or may not rule out the labels of a job that lacks them: "
+            f"{_format_list(names)}. In the file of --label-map, below the header `source,label`, write "
+            "`FINDING,LABEL` for each subtype or synonym of a label. For all others, pass --other-findings negative, "
+            "or --other-findings missing to omit their images from such a job and its figures"
+        )
 
 
 def _is_normal_cell(codes: dict[str, int], label_map: LabelMap) -> bool:

@@ -48,7 +48,7 @@ class UnlistedSources(msgspec.Struct, frozen=True):
 
     With "labels", a finding rules out only the `assessed_labels` that its cell does not name. `is_confirmed` marks an
     import up to 0.5.0, whose layout is unknown. `unselected_names` are the findings that --label has left out, or
-    OTHER_SOURCES.
+    OTHER_SOURCES. `are_further_labels_negative` is --other-findings negative, for the labels that a job lacks.
     """
 
     names: tuple[str, ...] = ()
@@ -56,6 +56,7 @@ class UnlistedSources(msgspec.Struct, frozen=True):
     assessed_labels: tuple[str, ...] | Literal["all"] = ()
     is_confirmed: bool = False
     unselected_names: tuple[str, ...] = ()
+    are_further_labels_negative: bool = False
 
 
 class Selection(msgspec.Struct, frozen=True):
@@ -78,6 +79,11 @@ def may_name_records(selection: Selection) -> bool:
     return unlisted is None or unlisted.is_confirmed or has_labels_from_records(selection)
 
 
+def list_target_keys(selection: Selection) -> set[str]:
+    """Return the keys of the labels that the import's --label-map gives to any source."""
+    return {get_name_key(name) for names in selection.label_map.values() for name in names}
+
+
 def list_undeclared_labels(selection: Selection, labels: Iterable[str]) -> list[str]:
     """Return the `labels` that an image with another finding may not have been read for. No record affects that."""
     unlisted = selection.unlisted_sources
@@ -98,8 +104,8 @@ def describe_undeclared_labels(selection: Selection, labels: Collection[str]) ->
         return None
     return (
         f"joins no job with several labels, since its import does not say whether other findings rule out {names}; "
-        "import it again with --absent negative if each cell names all findings of its image, or else with a --label "
-        "for each finding that the images were read for"
+        "import it again with --absent negative and --other-findings if each cell names all findings of its image, "
+        "or else with a --label for each finding that the images were read for"
     )
 
 
@@ -169,9 +175,11 @@ def describe_unlisted_source(
     `has_further_labels` says whether the job permits the data set to have others than `labels`.
     """
     unlisted = selection.unlisted_sources or UnlistedSources(others="negative")
-    has_any_source = unlisted.others == "negative" or (unlisted.others == "labels" and has_further_labels)
+    has_any_label = unlisted.are_further_labels_negative or has_further_labels
+    has_any_source = unlisted.others == "negative" or (unlisted.others == "labels" and has_any_label)
     label_keys, listed_keys = set(map(get_name_key, labels)), set(map(get_name_key, selection.label_map))
     possible_keys = label_keys.union(map(get_name_key, unlisted.names))
+    possible_keys.update(list_target_keys(selection) if unlisted.others == "labels" else ())
     for source, names in job_selection.label_map.items():
         is_unlisted = (key := get_name_key(source)) not in listed_keys and (has_any_source or key in possible_keys)
         if is_unlisted and not (label_keys - {key}).isdisjoint(map(get_name_key, names)):

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from padsum.clock import get_monotonic_time
 from padsum.datasets.dataset import ARRAY_NAMES, Dataset
 from padsum.datasets.integrity import ARRAY_NAMES_WITHOUT_IMAGES
-from padsum.datasets.label_alignment import align_labels, find_further_indices
+from padsum.datasets.label_alignment import align_labels, list_undecided_findings
 from padsum.errors import PadsumError
 from padsum.learning import encoding
 from padsum.learning.admission import JobVerifier, check_model_format, check_negatives, list_absent_attributes
@@ -387,8 +387,7 @@ class Contributor:
             )
         if names := list_absent_attributes(job, dataset):
             texts.append(f"no image has a value of {names}, so this hospital is in none of those subgroups")
-        names = [dataset.label_names[index] for index in find_further_indices(dataset, job.labels)]
-        if job.kind != "count" and names:
+        if job.kind != "count" and (names := list_undecided_findings(dataset, job.labels)):
             texts.append(f"it has no label for {names}, so images with those findings are negative for no label")
         return f"job {job.name!r}: {'; '.join(texts)}" if texts else ""
 
