@@ -10,6 +10,7 @@ from padsum.protocol.messages import JobAccepted, Publish
 from padsum.protocol.round_messages import Close, Response, Upload
 from tests.protocol.jobs import JobScript
 from tests.protocol.scripting import HOSPITAL_COUNT
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 HOSPITAL_ID = 3
 
@@ -119,6 +120,24 @@ def test_later_leader_shows_a_gap_only_if_the_record_lacks_a_share(tmp_path, los
     script.stop_job("a")
     kept = responses[: len(responses) - lost_count]
     assert list_kinds_after_new_leader(script, tmp_path, kept) == ["share"] * len(kept) + ["gap"] * lost_count
+
+
+@pytest.mark.parametrize(
+    "is_round_saved",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="not in the log"))],
+)
+def test_later_leader_shows_a_gap_if_the_record_lacks_an_update(tmp_path, is_round_saved):
+    script = JobScript()
+    script.start_job("a", interval_s=2.0)
+    script.run_until(lambda: any(key == HOSPITAL_ID and isinstance(item, Upload) for key, item in script.delivered))
+    if is_round_saved:
+        script.save_rounds(1, "a")
+    assert bool(script.get_bodies(RoundSaved)) == is_round_saved
+    # The site sends nothing further, since this test would not record it.
+    script.set_abstention(HOSPITAL_ID, "refused", "a")
+    kinds = list_kinds_after_new_leader(script, tmp_path, [])
+    with mark_known_issue():
+        assert "gap" in kinds
 
 
 def test_holder_that_fails_before_its_response_gets_no_gap(tmp_path):

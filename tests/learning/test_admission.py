@@ -137,7 +137,9 @@ def test_import_of_release_0_5_0_needs_each_label_of_the_job():
             2,
             1,
             marks=pytest.mark.xfail(
-                strict=True, raises=JobRefusedError, reason="An import of 0.5.0 with a further label is refused"
+                strict=True,
+                raises=pytest.RaisesExc(JobRefusedError, match="differs from this hospital's labels"),
+                reason="An import of 0.5.0 with a further label is refused",
             ),
         ),
     ],

@@ -25,6 +25,7 @@ from padsum.learning.simulation import create_contributors
 from padsum.learning.weights import get_weights
 from padsum.operations.study_jobs import build_count_job
 from padsum.protocol.model import RoundSummary
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_contributor, build_job, seed_noise, upload_update
 
 OFF = {"hospital_level": "off"}
@@ -239,9 +240,7 @@ def test_labels_that_may_come_from_the_records_decide_no_refusal_and_are_in_no_t
     assert "kaposi" not in str(error.value)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.5.0 has not recorded where an import's labels are from"
-)
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="0.5.0 has not recorded the source of its labels")
 def test_finding_of_one_patient_changes_the_count_of_an_earlier_import_by_one_patient():
     def compute_count(label_names, rows):
         dataset = dataclasses.replace(
@@ -251,7 +250,8 @@ def test_finding_of_one_patient_changes_the_count_of_an_earlier_import_by_one_pa
 
     model = create_count(labels=["hernia"], privacy=OFF)
     difference = compute_count(("mass", "hernia"), [[1, 0]] * 20 + [[0, 1]]) - compute_count(("mass",), [[1]] * 20)
-    assert np.linalg.norm(difference) <= 1.01
+    with mark_known_issue():
+        assert np.linalg.norm(difference) <= 1.01
 
 
 def test_larger_epsilon_gets_a_warning():

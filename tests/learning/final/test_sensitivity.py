@@ -117,6 +117,16 @@ def test_sensitive_threshold_keeps_the_specificity_that_the_auc_implies(name, no
         assert np.mean(specificities < 0.15) < 0.05
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the threshold's margin is smaller than the noise")
+def test_sensitive_threshold_mostly_reaches_its_target_under_the_noise_of_many_labels():
+    logits, labels = draw_logits("subtle")
+    calibrations = filter(None, calibrate_logits(logits, labels, 3 * DEFAULT_DEVIATION, 60))
+    sensitivities = np.array([np.mean(logits[labels == 1] >= item.thresholds[1]) for item in calibrations])
+    assert len(sensitivities) > 50
+    with mark_known_issue():
+        assert np.mean(sensitivities >= 0.9) >= 0.9
+
+
 def test_logits_below_the_measured_range_get_no_calibration():
     logits, labels = draw_logits("normal")
     assert calibrate_logits(logits - 10_000, labels, 0.0) == [None]
