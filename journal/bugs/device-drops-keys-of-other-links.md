@@ -18,4 +18,6 @@ so there is no deadlock. The messages need cluster version 2.
 **Cost.** A call takes about 0.8 s of the whole device. The detection costs the first interval, and each new trial of overlapping calls about 10 s of key. A correct device that loses all unfetched keys,
 or refuses `dec_keys` on most links, takes turns for 2 minutes. The calls of `drain_pools` take no turns.
 
-**Test.** `test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round`. Its 60 s now start after the detection, since a copy may be 5 s late and so no loss is known sooner. It also requires that no further key is dropped.
+**Open.** The detection and each trial still delay a round, since a copy may be 5 s late and so no loss is known sooner.
+
+**Tests.** `test_devices_that_drop_the_unfetched_keys_of_other_links_lose_no_round`, an expected failure, and the test before it, which starts after the detection.

@@ -15,6 +15,6 @@ An offer of several calls that arrives whole resets the count. `padsum doctor` n
 
 **Cost.** On such a device, each detection loses the pending offers and about 5 s: twice after a start, then once per 10 minutes. A link carries one request's keys per round trip through the leader.
 
-**Still open.** A device that also drops the keys of a site's *other* links would need all senders to take turns across the federation. With pads of one call, the trials alone raised the simulated case from 3 rounds in 60 s to 5.
+**[Fixed later](device-drops-keys-of-other-links.md).** A device that also drops the keys of a site's *other* links would need all senders to take turns across the federation. With pads of one call, the trials alone raised the simulated case from 3 rounds in 60 s to 5.
 
 **Tests.** `test_paced_job_saves_rounds_on_devices_that_drop_unfetched_keys` and `tests/keys/test_held_keys.py`.

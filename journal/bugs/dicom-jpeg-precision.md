@@ -8,7 +8,7 @@
 
 **Cost.** One more pass over the JPEG header.
 
-**Still open.** A wrong precision within these limits passes. Requiring it to equal `BitsStored` was not tried, since that could refuse files that are read correctly.
+**What remained.** A wrong precision within these limits passes. Requiring it to equal `BitsStored` was not tried, since that could refuse files that are read correctly.
 
 **Later,** the samples were compared with both bit counts. See [image-integrity](../decisions/image-integrity.md).
 

@@ -12,6 +12,6 @@ and all refused when swapped. So were all 24 variants with too few `Columns`, a 
 
 **Cost.** About 4 ms for 5 million pixels, and a second decoding of RLE data.
 
-**Still open.** Heavy noise or grid lines hide a width that is wrong by a few pixels.
+**What remained.** Heavy noise or grid lines hide a width that is wrong by a few pixels.
 
 **Removed** in 0.5.0: no width is inferred from the pixels any more. See [image-integrity](../decisions/image-integrity.md).

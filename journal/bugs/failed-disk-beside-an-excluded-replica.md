@@ -1,4 +1,4 @@
-# A failed disk beside a returning coordinator stopped the rounds (open in part)
+# A failed disk beside a returning coordinator stopped the rounds
 
 **Found** by an independent test of the replication, by a model. The last three rows came from simulations of the same kind of fault.
 
@@ -19,8 +19,10 @@
 **Rejected:** counting the excluded replica for the entry that ends its exclusion. If B and C commit without A, then A's disk and an old
 disk of B both say that C is excluded, and pass as a complete log. One old disk would lose saved rounds.
 
-**Open.** If the disk fails before the catch-up ends, rounds wait for its repair, an empty disk or `padsum recover`, as after a crash of
+**What remained.** If the disk fails before the catch-up ends, rounds wait for its repair, an empty disk or `padsum recover`, as after a crash of
 that coordinator. The status names these remedies. The other voter holds every commit, so the recovery loses no saved round.
 
 **Tests.** `tests/simulation/test_failed_disks.py`. With an excluded joiner,
 `test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_the_leader` is expected to fail.
+
+That case is now [a proved limit](../../docs/replication-proofs.md#why-an-excluded-replica-cannot-stand-in).

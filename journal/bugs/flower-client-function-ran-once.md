@@ -10,7 +10,9 @@ The private job spent its budget on noise, and was healthy. 0.3.0 trained that c
 **Cost.** Two clients exist at once, for one round. A later independent test, by a model, showed that a client with an exclusive file lock then blocks its successor.
 That is an expected failure of `test_client_in_a_reference_cycle_is_freed_before_the_next_one`. The fix stays, since the earlier bug spent a budget on noise.
 
-**Open.** Such a reused client has stale state again, if it relies on a new scheduler. A process for each `fit` was not tried: it would lose `context.state`,
+**What remained.** Such a reused client has stale state again, if it relies on a new scheduler. A process for each `fit` was not tried: it would lose `context.state`,
 and change the timing that hides slow records.
 
 **Tests.** `test_client_function_that_runs_once_per_process_trains`, and the expected failure after it.
+
+Since 0.5.0, each `fit` of a `client_fn` has [its own process](../../docs/data-and-models.md#flower-clients).

@@ -26,10 +26,12 @@ Neither a ledger nor `earlier_costs` names the trainer of a job that another had
 After two such jobs of 0.3.0 on real processes, the lifetime epsilon is the expected 17.5 instead of 14.8, also with a deleted ledger. The way back drops the mark that a job was examined,
 so a second upgrade may overstate an unfinished job, by at most half of its budget.
 
-**Open:** a site that has no model of that job, because it has lost `data/` or ran it under 0.1.0. It has the same state as after a job of another trainer. Adding the splits of every
+**What remained:** a site that has no model of that job, because it has lost `data/` or ran it under 0.1.0. It has the same state as after a job of another trainer. Adding the splits of every
 earlier job would nearly double the spent cost of federations that never ran Flower, and stop their running jobs. An operator's command could sign the sums from the coordinators' archive, unless a prune by 0.2.0 has removed
 the model; that was not built. The upgrade steps say how to allow for it.
 
 **Cost.** Training and statistics have 1.4 times the noise relative to their signal, and training takes steps 0.71 times as long. With `backbone = "none"` nothing changes.
 
 **Tests.** `tests/learning/privacy/test_overlapping_splits.py`, `tests/hospital/test_additive_jobs.py`.
+
+The remaining case is now [a documented limit](../../docs/upgrading.md#what-jobs-of-030-or-earlier-may-have-left).

@@ -10,6 +10,8 @@ A fork was rejected, since it can use no GPU or thread pool. So was a second imp
 
 **Cost.** One more load of the client per prediction or simulation.
 
-**Still open.** A client that writes a new file in every call of `get_parameters` writes one with the sentinel. One that a simulation's `__main__` defines is searched in place.
+**What remained.** A client that writes a new file in every call of `get_parameters` writes one with the sentinel. One that a simulation's `__main__` defines is searched in place.
 
 **Tests.** `tests/learning/plugins/test_variance_search.py` and `test_variance_is_restored_after_a_conversion_to_half_precision`.
+
+Since 0.5.0, [names and `tensor_roles`](../../docs/data-and-models.md#flower-clients) mark the variances, and no sentinel is written.

@@ -10,7 +10,9 @@ A hospital traces only for a [job of an earlier release](flower-unmarked-varianc
 
 **Cost.** One more call of `get_parameters`.
 
-**Still open.** A client that keeps a copy from every call keeps one with the sentinel, so its [process is discarded](flower-sentinel-in-copies.md). Its files remain. Comparing values alone would not write anything, but cannot tell a new layer's variance from its scale.
+**What remained.** A client that keeps a copy from every call keeps one with the sentinel, so its [process is discarded](flower-sentinel-in-copies.md). Its files remain. Comparing values alone would not write anything, but cannot tell a new layer's variance from its scale.
 
 **Tests.** `test_last_saved_state_has_no_sentinel`, `test_variance_that_the_client_does_not_return_is_never_overwritten`,
 `test_hospital_does_not_trace_if_the_job_has_tensors_without_variances`, and the expected failure `test_history_of_saved_states_has_no_sentinel`.
+
+Since 0.5.0, [names and `tensor_roles`](../../docs/data-and-models.md#flower-clients) mark the variances, and no sentinel is written.

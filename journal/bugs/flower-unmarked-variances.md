@@ -9,6 +9,8 @@ It removes no mark, since the search misses some variances that the guess found.
 
 **Cost.** One more load of the client when a hospital starts to work on such a job.
 
-**Still open.** An export runs no client, so it follows the old marks. A new job with `--initial-model` gets new ones.
+**What remained.** An export runs no client, so it follows the old marks. A new job with `--initial-model` gets new ones.
 
 **Tests.** `test_hospital_searches_only_for_a_job_of_an_earlier_release`, and the expected failure `test_export_rectifies_a_variance_that_an_earlier_release_did_not_mark`.
+
+The remaining case is now [a documented limit](../../docs/upgrading.md#what-jobs-of-030-or-earlier-may-have-left).

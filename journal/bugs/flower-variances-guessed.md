@@ -10,10 +10,12 @@ returns it are variances, and so are those that the file of initial parameters n
 `--initial-model` inherits no marks. The first attempt missed Keras layers on the PyTorch backend.
 The second [left the sentinel in saved state](flower-sentinel-saved.md) and [missed temporary models](flower-temporary-model.md).
 
-**Still open.** Without such a layer or name, nothing tells a variance from a positive bias, so it is left unchanged. The old rule guessed some of these right.
+**What remained.** Without such a layer or name, nothing tells a variance from a positive bias, so it is left unchanged. The old rule guessed some of these right.
 Probing `fit` was rejected, since it reads a site's data.
 
 **Cost.** Three more calls of `get_parameters`, and 0.2 s with Keras loaded. A running job keeps its guessed marks.
 
 **Tests.** `test_only_running_variances_are_rectified_in_any_order`, `test_positive_biases_keep_their_sign_even_if_the_initial_model_marks_them`,
 and the expected failure `test_client_without_layers_or_names_gets_no_negative_variance`.
+
+Since 0.5.0, [names and `tensor_roles`](../../docs/data-and-models.md#flower-clients) mark the variances, and no sentinel is written.

@@ -9,7 +9,7 @@ Its former training patients took part in the test round, and reached epsilon 9.
 
 **Cost.** A site that joins again during a job of an earlier release waits for the next job, unless this release has already read its data set.
 
-## The first start after an upgrade (open)
+## The first start after an upgrade
 
 A site that keeps its ID still trusts a data set of an earlier release until a round of this release lists it. If it has replaced that data set during the job, patients may have moved.
 No fix is possible: 0.3.0 stored nothing about the data set in its log, ledger or record of sent frames, so a site that has replaced it has the same state as one that has not.
@@ -23,3 +23,5 @@ No fix is possible: 0.3.0 stored nothing about the data set in its log, ledger o
 The upgrade steps tell such a site to refuse the job.
 
 **Tests.** `test_import_of_an_earlier_release_is_not_trusted_for_the_rounds_of_a_former_id`, and the expected failure after it.
+
+The remaining case is now [a documented limit](../../docs/upgrading.md#what-jobs-of-030-or-earlier-may-have-left).

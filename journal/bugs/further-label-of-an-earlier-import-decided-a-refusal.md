@@ -14,4 +14,4 @@ The refusal shows only that the labels differ, and names the remedy, so it is th
 
 **Rejected.** Keeping all negatives: `covid` would become a negative for `pneumonia` without any notice. A job with a label that the import lacks [remains a limit](../decisions/check-of-negatives-and-new-patients.md#imports-of-050).
 
-**Test.** A case of `test_finding_of_one_patient_decides_no_refusal_of_a_training_job`, an expected failure.
+**Tests.** A case of `test_finding_of_one_patient_decides_no_refusal_of_a_training_job`, an expected failure. So is `test_finding_of_one_patient_changes_the_count_of_an_earlier_import_by_one_patient`, for a count.

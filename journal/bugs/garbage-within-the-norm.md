@@ -27,9 +27,11 @@ These are means of six jobs of 81 rounds on the tests' toy data. With control va
 **Cost.** The measured clamped fraction has twice the noise. Models have format 5, and sums of earlier formats are replayed without the test. The first fix had kept format 4, which commit `028bc35` had already stored:
 its training sums would have been rejected on replay. All 576 rounds of 14 jobs that this commit simulated now replay to its digests.
 
-**Still open.** Damage that spares the last three symbols, or sets them to 0, meets only the bound on the norm. No test of the sum can do better: with `"off"`, honest hospitals can send exactly the values of the expected failure.
+**What remained.** Damage that spares the last three symbols, or sets them to 0, meets only the bound on the norm. No test of the sum can do better: with `"off"`, honest hospitals can send exactly the values of the expected failure.
 More zeros would only move the places that a fault must spare, and a hospital whose own computation is wrong sets them correctly.
 
 **Tests.** `test_random_bytes_within_the_honest_norm_are_not_applied`, `test_statistic_sum_with_one_upload_of_a_repeated_byte_is_not_applied`,
 `test_sums_of_format_4_give_the_digest_that_commit_028bc35_computed` and `test_rejected_sum_leaves_the_hospitals_control_variate_equal_to_the_models`. The open part is the expected failure
 `test_training_sum_with_random_bytes_in_half_of_one_upload_is_not_applied`.
+
+The remaining case is now [a documented limit](../../docs/training.md#rounds).

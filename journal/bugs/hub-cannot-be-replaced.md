@@ -18,7 +18,7 @@ These were reasoned, not built.
 
 **Cost.** The operator cannot choose the new hubs. A key server has no policy, so it generates their links' key from the first hub's removal.
 
-**Open.** A site with a key device gains no link. No command can create a physical one, and a key server's would lower its protection.
+**What remained.** A site with a key device gains no link. No command can create a physical one, and a key server's would lower its protection.
 With the `graph` scheme, rounds stop before the threshold is reached, and a hospital's bundle does not name the scheme or its degree.
 `member remove` reports both cases. A hub that stays a member gets a new key with `member replace-key`.
 

@@ -17,7 +17,9 @@ So the model now lists the participants of a job without privacy too, and later 
 
 **Cost.** The model and later statements grow as they do with privacy. A new site counts the jobs of its `former_hospital_ids`. A site that uploaded only in abandoned rounds, or in rounds that a recovery has lost, is not listed.
 
-**Open:** the rounds of releases up to 0.3.0, at a site that has lost `data/` or ran them under 0.1.0. Their models list no participants, and cannot be changed, since hospitals check their digests.
+**What remained:** the rounds of releases up to 0.3.0, at a site that has lost `data/` or ran them under 0.1.0. Their models list no participants, and cannot be changed, since hospitals check their digests.
 Only the log's entries have those lists, and a prune deletes them.
 
 **Tests.** `tests/hospital/test_unprotected_jobs.py`, whose last is an expected failure.
+
+The remaining case is now [a documented limit](../../docs/upgrading.md#what-jobs-of-030-or-earlier-may-have-left).

@@ -9,7 +9,7 @@
 
 **Cost.** The check is a Python loop over every code, for these files only.
 
-**Still open.** Such data is refused if it is progressive, lossless or has several scans.
+**What remained.** Such data is refused if it is progressive, lossless or has several scans.
 
 **Replaced** in 0.5.0 by a length check through libjpeg, and the refusal is a documented limit. See [image-integrity](../decisions/image-integrity.md).
 

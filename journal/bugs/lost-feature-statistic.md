@@ -14,4 +14,4 @@ A repeat is charged to its job like a new statistic. While a listed site is down
 
 **Tests.** `tests/simulation/test_lost_statistic.py` and `tests/learning/feature_statistic/test_repeats.py`. The simulation's budget check now counts two rounds as one release if they have the same list and the same integers.
 
-**What remains.** A round that no site has a result of, and whose listed site never returns, or has sent garbage on purpose. [Any other list is a second sum](../decisions/repeated-statistic.md#a-spoiled-upload-or-a-site-that-is-gone).
+**Open.** A round that no site has a result of, and whose listed site never returns, or has sent garbage on purpose. [Any other list is a second sum](../decisions/repeated-statistic.md#a-spoiled-upload-or-a-site-that-is-gone).

@@ -69,7 +69,7 @@ which no fix could pass: it allowed no input from outside the copied object.
 The systemd unit and the Compose file forbid swap. Elsewhere, a hospital or key server now calls `mlockall` if the machine has swap.
 Locked pages are not trimmed from inside the heap. The test checks the lock, on a machine without swap.
 
-That stays open for an ordinary user with the usual limit of 8 MiB, and the daemon warns. Tried as such a user, right after the imports, with 42 MB of anonymous memory:
+That remained for an ordinary user with the usual limit of 8 MiB, and the daemon warns. Tried as such a user, right after the imports, with 42 MB of anonymous memory:
 
 | Attempt | Result |
 |---|---|
@@ -79,4 +79,4 @@ That stays open for an ordinary user with the usual limit of 8 MiB, and the daem
 Locking single pads would miss their copies in the TLS and HTTP buffers. Refusing to start would stop sites that follow the documents of 0.3.0: a
 process cannot see that a hypervisor or a drive encrypts its swap. The limit exists so that an unprivileged process cannot keep its memory out of swap.
 
-**Tests.** `test_hospital_locks_its_memory_against_swap_or_warns`, and the expected failure `test_memory_is_locked_under_an_ordinary_users_limit`.
+**Tests.** `test_hospital_locks_its_memory_against_swap_or_warns`, and the expected failure `test_memory_is_locked_under_an_ordinary_users_limit`. Since 0.5.0, such a daemon does not start.

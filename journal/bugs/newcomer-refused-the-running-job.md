@@ -1,4 +1,4 @@
-# After a removal, a new site refuses the running job (open in part)
+# After a removal, a new site refuses the running job
 
 **Found by** two independent tests, of the operator's tools and of the clients, by models. The new site was told to restore an earlier data set, which it never had.
 
@@ -16,3 +16,5 @@
 These were reasoned, not built.
 
 **Tests.** `test_refusal_for_a_former_id_names_the_setting`, and the expected failure after it.
+
+Since 0.5.0, `member add` needs `--new-site` or `--returning` after a removal.

@@ -19,6 +19,7 @@ The chosen pair is the one among six that met all existing tests, two of which a
 **Test.** `test_sensitive_threshold_rarely_flags_every_image_under_strong_noise`.
 
 **Open.** A further check, by a model, found that 31 of 84 thresholds miss 0.9 with 14 labels and a quarter of subtle positives (0.5.0: 77).
+`test_sensitive_threshold_mostly_reaches_its_target_under_the_noise_of_many_labels` is the expected failure: 46 of its 60 thresholds reach 0.9.
 
 ## After a sigmoid
 
@@ -34,4 +35,4 @@ The negatives' curve jumps there. Below a jump of 0.3 within 0.25 logits, the po
 
 The first version bounded the share everywhere. If 15% of the positives score below all negatives, none of its thresholds reached 0.9, against 66% before and now; with the noise of 14 labels, 42% before and 35% now.
 A second version took a jump in any step. It helped after a tanh, but widened the specificity's intervals of small sites beyond a test's limit.
-The second and third rows stay open, and the second has an expected failure: `test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid`.
+The second and third rows were [fixed later](squashed-scores-flagged-everything.md), and `test_sensitive_threshold_rarely_flags_every_image_after_a_sigmoid` passes.

@@ -36,6 +36,8 @@ From cluster version 2 on, each entry that ends a round has the changes as `send
 
 **Cost.** One or two bitmaps of the hospitals in each round's last entry, and about 4 bytes per hospital in each segment.
 
-**What it cannot show.** A message that has reached no leader, or only one that was replaced before the next round ended, or before cluster version 2. A lost round with a lower ID than a kept one shows only through the copies.
+**Open.** No gap shows a message that has reached no leader, or only one that was replaced before the next round ended, or before cluster version 2. A lost round with a lower ID than a kept one shows only through the copies.
+An independent check of the documents, by a model, reproduced the replaced leader with the protocol's state machines, and found no proof that it is beyond a fix:
+a site could record each message, and send it only once the log has committed its round ID. That costs a commit before each upload and share, and was not built.
 
-**Tests.** `tests/hospital/test_sent_copies.py`, and those of the gap in `tests/hospital/test_sent_outcomes.py`.
+**Tests.** `tests/hospital/test_sent_copies.py`, and those of the gap in `tests/hospital/test_sent_outcomes.py`. A case of `test_later_leader_shows_a_gap_if_the_record_lacks_an_update` is an expected failure.

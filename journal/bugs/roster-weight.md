@@ -64,7 +64,7 @@ That loss is the defence's intended cost. To pass reliably, a roster of 15 would
 0.715 on the cluster's train AUC (0.736 to 0.759 in four runs), and 0.72 on the test AUC of a simulation of the same job and import, with seeded noise and full weight (0.752 ± 0.004).
 An independent check, by a model, judged that weaker: a train AUC of 0.715 corresponds to a test AUC of about 0.67, and nothing limited the cluster's held-out AUC. That must now also exceed 0.64, four deviations below its mean.
 
-## Still open
+## What remained
 
 Rosters of up to 12 keep the figures under "before", and those up to 40 lie between. Modules get the factor, but have no class contrast. These attempts were built and simulated:
 
@@ -79,3 +79,5 @@ The X-rays must keep 0.90, so the first and the last two were not kept. The seco
 but one weight per row can balance only one label.
 
 **Tests.** `tests/learning/privacy/test_case_mix.py`, with an expected failure for each open part.
+
+The remaining correlations are now [a measured limit](../../README.md#limits).

@@ -19,7 +19,7 @@ Each replica checks that the costs equal those in its state, so none can fall. A
 **Cost.** A new leader reads one entry per 32 jobs: 0.12 s of CPU time for 3,000 jobs of 40 hospitals, from cached files. The state had 100, 106 and 126 KB after 100, 1,000 and 3,000 such jobs, by its position within a batch. If such an entry is unreadable at every reachable coordinator, none leads until the segment is repaired or copied from a backup:
 a site without its ledger would count too little. No replica could join such a log before, either.
 
-**What remains.** The costs of jobs that a recovery has ended stay in the state, since later entries can raise them. So does the index of each job's prune, at 22 bytes per job:
+**Open in part.** The costs of jobs that a recovery has ended stay in the state, since later entries can raise them. So does the index of each job's prune, at 22 bytes per job:
 replication needs it to decide which old blobs a replica must hold, before any application runs. Moving it would make a copy of the log depend on entries that it has not yet copied; that was not built, and [two simpler attempts failed](../decisions/prune-indexes-in-the-state.md).
 `test_state_does_not_grow_with_pruned_jobs` is an expected failure.
 

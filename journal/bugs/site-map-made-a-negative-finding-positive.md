@@ -9,7 +9,7 @@ The job's format is unchanged. A site of 0.5.0 applies the named rows, and ignor
 
 **Cost.** A job with `*` must list each site's translations. The job shows the names of its table's unselected columns.
 
-**What remains.** If the job's data excludes nothing, as with PadChest's or VinDr's default or an import of 0.5.0, one site may still make positive what another has as negative.
+**Open.** If the job's data excludes nothing, as with PadChest's or VinDr's default or an import of 0.5.0, one site may still make positive what another has as negative.
 A site sees only the job and its own import, and there `consolidation,pneumonia` looks like `lungenentzuendung,pneumonia`. So it can only refuse both, which `*` in every job would do, and which ends the translations of 0.5.0.
 `test_two_sites_do_not_both_join_if_one_has_a_positive_source_of_the_other_as_negative` is an expected failure.
 

@@ -14,7 +14,7 @@ Rounds saved and abandoned on real processes, one run each, in the 170 s after t
 |---|---|---|---|
 | One server of four takes 14 s | 56 and 1 | See above | 56 and 1 |
 | It takes 7 s | 47 and 1 | Not run | 47 and 1 |
-| It takes 4.5 s, which [stays open](slow-key-server.md#one-server-just-within-its-timeout) | 32 and 7 | Not run | 29 and 6 |
+| It takes 4.5 s, which [was not fixed then](slow-key-server.md#one-server-just-within-its-timeout) | 32 and 7 | Not run | 29 and 6 |
 | It is paused for 20 s, and 8 s later for 40 s (85 s in all) | 26 and 2 | 17 and 2 | 26 and 2 |
 | One site's path to the only server takes 14 s | 58 and 0 | Not run | 57 and 0 |
 | One site's device takes 14 s, with a round every 5 s | 34 and 0 | 33 and 0 | 34 and 0 |

@@ -22,10 +22,12 @@ addresses, which slowed every election.
 **Cost.** With host names, one more Python process per coordinator, and one more hop for etcd's traffic, inside its TLS. A learner
 that runs but cannot join delays the next one for 50 s instead of 20 s. With slow lookups a join still takes those 30 s.
 
-**Still open.** A join by snapshot can answer 6 s late, because of a race in etcd ([soak](../decisions/soak.md)). That matters only if
+**What remained.** A join by snapshot can answer 6 s late, because of a race in etcd ([soak](../decisions/soak.md)). That matters only if
 [no other member answers](restart-left-no-etcd-member-answering.md), and is an expected failure in `tests/replication/test_etcd_process.py`.
 An experiment restarted a member on its own data after 2 s of silence. The slow joins then took 2.2 s at most (7 of 14) instead of 6.1 s (11 of 14). It was not adopted: that member
 [already votes](../decisions/etcd-without-fsync.md) and runs without fsync, which is safe only because its data is never read again. It would also interrupt every join that is merely slow.
 
 **Tests.** `tests/replication/test_etcd_relay.py`, `test_members_dial_names_through_a_relay_that_is_restarted`,
 `test_name_whose_first_address_drops_packets_is_reached`, `test_lookup_that_outlasts_a_timeout_serves_the_next_attempt`.
+
+The late join is now [a documented limit](../../docs/replication.md#limits).

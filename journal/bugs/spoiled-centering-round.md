@@ -1,4 +1,4 @@
-# A spoiled centering round lowers the whole job's AUC (open, and small)
+# A spoiled centering round lowers the whole job's AUC
 
 **Found** by a model that read this journal. One faulty hospital in the centering round had cost up to 0.08 of AUC, and its test had been relaxed to the mean of three jobs.
 
@@ -21,3 +21,5 @@ ten times the deviation of its noise, and the repeat 2.8 times.
 
 **Tests.** `test_job_learns_although_a_fault_passes_the_probe_and_spoils_the_centering_round` limits each job by itself, and so again does `test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns`.
 `test_fault_that_passes_the_probe_leaves_the_centering_round_its_weight` is an expected failure.
+
+Since 0.5.0, no such repeat exists: a spoiled round [gives no statistic](lost-feature-statistic.md).

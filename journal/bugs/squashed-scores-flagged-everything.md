@@ -27,6 +27,6 @@ The constants were chosen with these distributions in view.
 **What failed.** On the old grid, the rare rows kept 0.13 to 0.33, and a tanh of very wide logits had a sensitivity of 0.87 to 0.89. Ties at 0 after a ReLU passed for a sigmoid's scores and lost 23% of the positives;
 a significant share at 0, or a better fit of a ReLU, now rules that out.
 
-**What remains.** Under the noise of 14 labels, the margin still takes up to one threshold in six below nearly all scores, as it does for plain logits. A tanh of subtle logits with a deviation of 3 has a mean sensitivity of 0.88 there.
+**Open,** as part of [the low specificity](sensitive-threshold-ignored-the-auc.md). Under the noise of 14 labels, the margin still takes up to one threshold in six below nearly all scores, as it does for plain logits. A tanh of subtle logits with a deviation of 3 has a mean sensitivity of 0.88 there.
 
 **Tests.** The last two in `tests/learning/final/test_sensitivity.py`.

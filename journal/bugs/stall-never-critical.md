@@ -8,6 +8,8 @@ unknown, and had no limit.
 
 **Fix.** The exception ends with the job's first training round.
 
-**Still open.** Sites whose stricter policy will refuse the next plan count as ready until it is due.
+**What remained.** Sites whose stricter policy will refuse the next plan count as ready until it is due.
 
 **Test.** `test_only_a_jobs_first_update_may_train_beyond_the_stall_timeout`.
+
+Since then, the leader [leaves out](../../docs/monitoring.md#status) a site whose policy is stricter than the next plan can be.

@@ -8,7 +8,7 @@
 
 **Fix.** Only the pools of a job that has recently waited for key count, and of a paced one only if it is late. The dashboard shows a link of a limiting group with at most an equal part of that group's stock and rate.
 
-**Open.** A trunk of 20 B/s left a hospital with 4 uploads against another's 14, while the job was on time. No round waited, so nothing named the trunk.
+**What remained.** A trunk of 20 B/s left a hospital with 4 uploads against another's 14, while the job was on time. No round waited, so nothing named the trunk.
 That was [fixed later](trunk-that-excludes-was-not-named.md).
 
 **Tests.** `tests/scheduling/test_planner_limits.py`, `tests/cluster/test_job_selection.py`.

@@ -268,7 +268,7 @@ It checks P1 to P7, the deposed leader, the holders' `fsync` and confirmed job c
 | A failed aggregator costs a round, never a wrong sum | rounds | P5, and progress afterwards |
 | The honest participants supply all noise | privacy | The variances of a list's updates, less the T largest, reach the job's (least ratio of deviations: 0.999, from samples) |
 | A ledger never falls, and a lost one is restored | privacy | At each listed upload, the fsynced ledger covers all of that hospital's listed uploads; from 130167d on, also those of earlier jobs |
-| No stall is permanent | working rules | At least five rounds in the last 20 s, 40 s after the last fault |
+| No stall is permanent | | At least five rounds in the last 20 s, 40 s after the last fault |
 
 **The runs.** Three federations shared seven 8-core virtual machines, three of which delayed their packets by 15 to 25 ms.
 Privacy was on, links were uneven, and up to three rounds were active.
