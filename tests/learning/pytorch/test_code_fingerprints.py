@@ -68,6 +68,37 @@ def test_site_refuses_other_code_with_the_same_tensors(transform):
         load_at_site(job, partial(create_module, transform=transform))
 
 
+class DeepHead(nn.Module):
+    """Each layer amplifies rounding errors. `divisor` changes only those, as another instruction set does."""
+
+    def __init__(self, divisor, transform):
+        super().__init__()
+        self.divisor, self.transform = divisor, transform
+        self.hidden, self.output = nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, 1)
+        self.layers = nn.ModuleList(nn.Linear(8, 8) for _ in range(12))
+
+    def forward(self, rows):
+        rows = self.hidden(rows)
+        for layer in self.layers:
+            rows = self.transform(4 * layer(rows / self.divisor * self.divisor))
+        return self.output(rows)
+
+
+def test_deep_module_is_compared_regardless_of_its_rounding_errors():
+    job, _ = start_job(JOB, lambda _: DeepHead(1, torch.sin))
+    assert load_at_site(job, lambda _: DeepHead(3, torch.sin)) == job.tensors
+    with pytest.raises(TrainerError, match="computes other outputs"):
+        load_at_site(job, lambda _: DeepHead(1, torch.cos))
+
+
+def test_deep_module_that_needs_float32_is_accepted():
+    def create_model(_):
+        return DeepHead(1, lambda rows: rows.float().sin())
+
+    job, _ = start_job(JOB, create_model)
+    assert load_at_site(job, create_model) == job.tensors
+
+
 def test_loss_on_probabilities_is_accepted_and_compared():
     def create_model(context, weight=1.0):
         head = nn.Sequential(nn.Linear(context.feature_count, 1), nn.Sigmoid())

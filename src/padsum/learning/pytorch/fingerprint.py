@@ -1,8 +1,10 @@
 """Compares a module's frozen tensors, outputs and loss between machines, whose rounding can differ."""
 
+import copy
 import math
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any, Final
 
 import numpy as np
@@ -22,6 +24,8 @@ _PROJECTION_COUNT: Final = 4
 _TOLERANCE: Final = 1e-4
 _ENCODER_TOLERANCE: Final = 0.01  # A tenth of the rounding in `get_statistic_key`.
 _OUTPUT_TOLERANCE: Final = 1e-3  # Rounding errors grow with the number of layers.
+# This relative change of the inputs moves the outputs at least as far as another instruction set's rounding does.
+_INPUT_PERTURBATION: Final = 1e-6
 _LOSS_ROW_COUNT: Final = 32
 _MAX_LOSS_LOGIT: Final = 4.0
 # The resolution and the range of values of each image for an encoder. Uniform noise would not tell encoders apart that
@@ -121,12 +125,16 @@ def compute_output_fingerprint(network: Network, layouts: Iterable[TensorLayout]
         # Rows of about unit norm keep each layer's outputs at the scale of its inputs.
         input_count = tensor.numel() if name == CENTER_NAME else math.prod(tensor.shape[1:])
         drawn_tensors[name] = _draw_uniform(name, tensor.shape) * math.sqrt(3 / max(input_count, 1))
-    inputs = _create_images(probe) if probe.ndim > 2 else list(torch.split(2 * probe - 1, 1))
+    inputs = _create_inputs(probe)
     network.load_state_dict(drawn_tensors, strict=False)
     try:
-        with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
-            torch.manual_seed(0)
-            return _project_rows("logits", [network(network.run_stem(row)) for row in inputs])
+        fingerprint = _project_logits(network, inputs)
+        perturbed_inputs = [row * (1 + _INPUT_PERTURBATION * _draw_uniform("inputs", row.shape)) for row in inputs]
+        if not _is_close(_project_logits(network, perturbed_inputs), fingerprint, _OUTPUT_TOLERANCE / 100):
+            # The layers amplify rounding errors. Some modules cannot be copied, or compute only in float32.
+            with suppress(Exception):
+                return _project_logits(copy.deepcopy(network).double(), _create_inputs(probe.double()))
+        return fingerprint
     finally:
         network.load_state_dict(saved_tensors, strict=False)
 
@@ -166,6 +174,16 @@ def check_loss_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float
 
 def _is_close(fingerprint: tuple[float, ...], expected: tuple[float, ...], tolerance: float) -> bool:
     return len(fingerprint) == len(expected) and np.allclose(fingerprint, expected, rtol=0, atol=tolerance)
+
+
+def _project_logits(network: Network, inputs: list[Tensor]) -> tuple[float, ...]:
+    with torch.no_grad(), torch.random.fork_rng(), network.use_evaluation_mode():
+        torch.manual_seed(0)
+        return _project_rows("logits", [network(network.run_stem(row)) for row in inputs])
+
+
+def _create_inputs(probe: Tensor) -> list[Tensor]:
+    return _create_images(probe) if probe.ndim > 2 else list(torch.split(2 * probe - 1, 1))
 
 
 def _create_images(probe: Tensor) -> list[Tensor]:
