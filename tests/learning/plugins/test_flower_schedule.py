@@ -214,6 +214,23 @@ def test_schedule_is_found_if_the_server_awaits_each_sampled_node_in_turn(tmp_pa
         assert rates == [12, 6]
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="each hospital runs the server, and draws its own value")
+@pytest.mark.parametrize(
+    ("old_code", "new_code"),
+    [
+        ("rate = 8.0", "rate = np.random.random()"),
+        ("    Scheduled(", "    Scheduled.rate = np.random.random()\n    Scheduled("),
+        ("= self.rate", "= np.random.random()"),
+    ],
+    ids=["import", "main", "configure_train"],
+)
+def test_hospitals_get_the_same_value_if_the_server_draws_it_without_a_seed(tmp_path, old_code, new_code):
+    job = start_job(tmp_path, build_server(STRATEGY).replace(old_code, new_code))
+    rows, other_rows = list_rows(job, [2]), list_rows(job, [2])
+    with mark_known_issue():
+        assert rows == other_rows
+
+
 def test_server_that_fails_in_a_later_round_is_named(tmp_path, caplog):
     statement = "assert number < 3, 'no test set'"
     start_job(tmp_path, build_server(LOOP, statement))
