@@ -344,6 +344,7 @@ def test_label_map_confirms_a_class_index(parse_labels, tmp_path):
         ("noncancerous", "malignant", "cancer"),
         ("Negative for Pneumonia", "Typical Appearance", "pneumonia"),
         ("pneumonia ruled out", "confirmed", "pneumonia"),
+        ("normal", "pneumonia not excluded", "pneumonia"),
         ("normal", "non-covid pneumonia", "pneumonia"),
     ],
 )
@@ -360,6 +361,7 @@ def test_class_name_that_negates_the_label_agrees_with_0(parse_labels, negative_
         (("bacterial", "normal"), "non_covid_pneumonia"),
         (("Typical Appearance", "Negative for Pneumonia"), "pneumonia"),
         (("pneumonia confirmed", "pneumonia excluded"), "pneumonia"),
+        (("pneumonia not ruled out", "clear"), "pneumonia"),
     ],
 )
 def test_class_name_that_negates_the_label_contradicts_1(parse_labels, names, label):

@@ -95,7 +95,7 @@ def is_opposite(name: str, label: str) -> bool:
 def _negates_class(name: str, other_name: str) -> bool:
     """The name of a class negates in more forms than a finding does, as "noncancerous" and "tb_negative" do."""
     key = re.escape(get_name_key(other_name))
-    pattern = f"({_NEGATING_PREFIXES}){key}.*|ab{key}|{key}.{{0,3}}({_NEGATING_SUFFIXES})"
+    pattern = f"({_NEGATING_PREFIXES}){key}.*|ab{key}|{key}(?!not|un).{{0,3}}({_NEGATING_SUFFIXES})"
     return is_negation(name, other_name) or bool(key and re.fullmatch(pattern, get_name_key(name)))
 
 
