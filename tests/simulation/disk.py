@@ -148,6 +148,9 @@ class DiskPath:
     def stem(self):
         return self.name.partition(".")[0]
 
+    def with_name(self, name):
+        return self.parent / name
+
     def exists(self):
         with contextlib.suppress(OSError):
             self.stat()
