@@ -1,8 +1,11 @@
 """A round is saved only once `min_participants` hospitals have stored its close, and is kept until then."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.monitoring.jobs import _describe_wait
 from padsum.protocol import log
 from padsum.protocol.leader.rounds import WITNESS_DRAIN_TIMEOUT_S
 from padsum.protocol.messages import LogHead
@@ -87,6 +90,22 @@ def test_change_awaits_the_witnesses_only_until_a_timeout(is_roster_change, has_
         script.connect_hospital(hospital_id)
     script.run_until(lambda: script.leader.is_idle, WITNESS_DRAIN_TIMEOUT_S)
     assert bool(script.get_bodies(log.RoundSaved)) == has_reconnect
+
+
+@pytest.mark.parametrize(
+    ("connected_ids", "expected_ending"),
+    [((), "have stored its close"), ((38, 39), "connected without an acknowledgement: hospitals 38, 39")],
+)
+def test_status_names_the_connected_hospitals_that_do_not_store_the_close(connected_ids, expected_ending):
+    """A hospital whose disk has filled since its upload is still `ready`, so nothing else names it."""
+    script = start_round()
+    disconnect_all_but_hubs(script)
+    script.delay_messages(StoreClose)
+    for hospital_id in connected_ids:
+        script.connect_hospital(hospital_id)
+    script.run_for(3)
+    _, reason = _describe_wait(SimpleNamespace(job_id="a"), script.leader, script.now)
+    assert "is saved once 2 more hospitals" in reason and reason.endswith(expected_ending)
 
 
 def test_acknowledgement_of_another_entry_does_not_count():

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator.lost_starts import describe_awaited_hospitals, find_reported_budget, may_have_run
 from padsum.coordinator.status import FederationStatus, JobReport, Validation
+from padsum.formatting import format_ids
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.protocol.costs import JobCosts
@@ -112,8 +113,12 @@ def build_report(status: FederationStatus, state: LogState, leader: Leader | Non
 def _describe_wait(status: FederationStatus, leader: Leader, now: float) -> tuple[str, str]:
     if leader.storage_problem:
         return "replication", leader.storage_problem
-    if (oldest := leader.get_job(status.job_id).round) and (count := oldest.missing_witness_count):
-        return "round", f"round {oldest.plan.round_id} is saved once {count} more hospitals have stored its close"
+    oldest = leader.get_job(status.job_id).round
+    if oldest and oldest.closed_phase and (count := oldest.missing_witness_count):
+        reason = f"round {oldest.plan.round_id} is saved once {count} more hospitals have stored its close"
+        if unanswered_ids := oldest.closed_phase.witnesses.get_unanswered_ids():
+            reason += f"; connected without an acknowledgement: {format_ids('hospital', unanswered_ids)}"
+        return "round", reason
     if rounds := [item for item in status.active_rounds if item.job_id == status.job_id]:
         return "round", ", ".join(f"round {item.round_id} is {item.phase}" for item in rounds)
     if status.job_state is None:

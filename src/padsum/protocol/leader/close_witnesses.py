@@ -34,6 +34,10 @@ class CloseWitnesses:
     def missing_count(self) -> int:
         return max(self._min_count - len(self._stored_ids), 0)
 
+    def get_unanswered_ids(self) -> list[int]:
+        """Return the connected members that have not reported the write."""
+        return [key for key in self._sessions.get_accepted_ids() if key not in self._stored_ids]
+
     def send_entry(self, member_ids: Collection[int]) -> list[Effect]:
         """Return the messages for the listed hospitals among `member_ids`, all of which get the entry."""
         decoder, listed_ids = self._decoder, set(self._decoder.participant_ids).intersection(member_ids)
