@@ -12,6 +12,7 @@ from padsum.protocol.messages import LogHead
 from padsum.protocol.round_messages import CloseStored, Response, StoreClose
 from tests.protocol.jobs import JobScript
 from tests.protocol.scripting import POLICY
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 COHORT_IDS = range(14, 30)
 
@@ -73,6 +74,21 @@ def test_round_outlasts_its_timeout_and_is_saved_once_enough_hospitals_are_back(
     assert not script.get_bodies(log.RoundSaved | log.RoundAbandoned)
     script.connect_hospital(38)
     wait_for_save(script)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the leader's memory has the responses")
+def test_round_that_lacks_only_witnesses_outlasts_a_change_of_leader():
+    script = start_round()
+    disconnect_all_but_hubs(script)
+    script.run_for(2 * script.settings.timeout_s)
+    assert script.leader.jobs["a"].round.missing_witness_count
+    [round_id] = script.get_bodies(log.RoundClosed)
+    script.replace_leader()
+    for hospital_id in range(script.hub_count, script.hospital_count):
+        script.connect_hospital(hospital_id)
+    script.run_until(lambda: round_id in script.get_bodies(log.RoundSaved | log.RoundAbandoned))
+    with mark_known_issue():
+        assert round_id in script.get_bodies(log.RoundSaved)
 
 
 @pytest.mark.parametrize("is_roster_change", [False, True])
