@@ -13,3 +13,25 @@ By a model that wrote none of fff535c4, 37e21e4b, 6072f125, adb6ef88, a6d0aa51 a
 | A Flower server's draw without a seed | [A bug, open](../bugs/flower-servers-unseeded-value-differs.md) |
 
 These ran without a federation.
+
+## Slow disks
+
+Real processes at an interval of 3 s, on three cores of an overloaded machine, with a preloaded library that delays fsyncs. Each cell is one run: saved rounds, and abandoned ones in parentheses.
+
+| `striped`, exactly `min_participants` (11) hospitals | 0.5.0 | Now |
+|---|---|---|
+| All take 1.5 s, for 35 s | 8 | 6 |
+| One takes 6 s, for 60 s | 5 (3) | 3 (2) |
+| It takes 11 s, for 80 s | 0 (6) | 1 (5) |
+| It has recovered, for 25 s | 1 (1) | 6 |
+
+| `graph` on buffered key, 13 hospitals | Coordinators of 0.5.0 | Nine hospitals of 0.5.0 | Now |
+|---|---|---|---|
+| Two take 3 s, for 45 s | 15 | 14 | 10 |
+| Five do, for 55 s | 2 (2) | 4 | 0 (4) |
+| All have recovered, for 15 s | 5 | 7 | 4 (1) |
+| One hangs, for 30 s | 9 | 10 | 10 (1) |
+| It has recovered, for 15 s | 5 | 5 | 5 |
+
+**Verdict.** The three commits hold: hung and spare slow sites were left out and returned, no daemon logged a traceback, and no sampled status blamed a healthy disk, at a load average of up to 125.
+The stall with [needed slow sites](../bugs/needed-slow-disk-stalls-rounds.md) has other causes, and is open. One status during an attempt to fix it called 75 of 78 links dead; that was not followed.

@@ -14,6 +14,7 @@ from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 from padsum.scheduling.stock import LinkStock
 from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 
 ALL_IDS = tuple(range(HOSPITAL_COUNT))
 
@@ -100,6 +101,26 @@ def test_plan_timeout_follows_most_uploads_the_interval_and_key_lifetime(
     timeout_s = timing.choose_timeout(1_500_000, 10, key_lifetime_s)
     assert timeout_s == expected_timeout_s
     assert timing.split_timeout(timeout_s)[0] > 1.5 * (upload_s or 0)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the uploads of the largest round are measured")
+def test_timeout_of_a_small_round_follows_needed_uploads_that_are_late():
+    script = Script(max_active_rounds=1)
+    script.run_until(lambda: script.state.saved_round_count >= 2)
+    job, value_count = script.job_coordinator, 100 * script.model_type.task.length
+    # As after the feature statistic's round of a small model, or before an evaluation of a large one.
+    job.timing.record_open(ALL_IDS, value_count, requires_full_participation=False)
+    for hospital_id in ALL_IDS:
+        job.timing.record_upload(hospital_id, value_count, 0.1)
+
+    def is_delayed(hospital_id, message):
+        round_ = script.leader.rounds.get(message.round_id) if isinstance(message, Upload) else None
+        return round_ is not None and hospital_id >= 2 and script.now < round_.started_at + 10
+
+    script.is_delayed = is_delayed
+    script.run_for(60)
+    with mark_known_issue():
+        assert script.state.saved_round_count >= 5
 
 
 def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypatch):
