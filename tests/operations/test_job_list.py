@@ -3,6 +3,7 @@ from unittest import mock
 from padsum.coordinator.requests import JobInfo, PrunedError
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.operations.job_list import compare_jobs, format_jobs
+from padsum.replication.errors import BlobUnavailableError
 
 
 async def test_list_compares_unfinished_and_recent_jobs_whose_models_remain():
@@ -31,3 +32,10 @@ async def test_columns_stay_aligned_with_the_round_ids_after_a_recovery():
     ]
     lines = format_jobs(await compare_jobs(source)).splitlines()
     assert len({line.rindex("ID") for line in lines}) == 1
+
+
+async def test_list_names_the_cause_of_an_unreadable_model(caplog):
+    source = mock.AsyncMock(**{"get_progress.side_effect": [PrunedError(), BlobUnavailableError("a blob is damaged")]})
+    source.list_jobs.return_value = [JobInfo(number, 0.0, "a", str(number), "stopped") for number in (1, 2)]
+    assert [job["best_auc"] for job in await compare_jobs(source)] == [None, None]
+    assert caplog.messages == ["cannot read the model and settings of job_number=2: a blob is damaged"]

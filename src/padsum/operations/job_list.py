@@ -1,5 +1,6 @@
 """`padsum job list`: the jobs of a federation, compared by their best AUC and by the settings in which they differ."""
 
+import logging
 import time
 from collections.abc import Sequence
 from itertools import starmap
@@ -8,7 +9,7 @@ from typing import Any
 import msgspec
 
 from padsum.config.toml import Table, build_table, flatten_table, format_value
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.requests import JobInfo, PrunedError
 from padsum.errors import PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.learning.evaluation import format_auc
@@ -21,6 +22,8 @@ DEFAULT_COMPARED_COUNT = 32
 MAX_VALUE_LENGTH = 40
 # The table has columns for the first ones, and a model's layout and calibration are no settings.
 _UNCOMPARED_KEYS = {"name", "rounds", "tensors", "calibration"}
+
+logger = logging.getLogger(__name__)
 
 
 async def compare_jobs(source: ResultSource, ended_count: int = DEFAULT_COMPARED_COUNT) -> list[dict[str, Any]]:
@@ -88,7 +91,10 @@ async def fetch_remaining_progress(source: ResultSource, job: JobInfo) -> JobPro
         return await source.get_progress(job.number)
     except CoordinatorsUnavailableError:
         raise
-    except PadsumError:
+    except PrunedError:
+        return None
+    except PadsumError as error:
+        logger.warning("cannot read the model and settings of job_number=%d: %s", job.number, error)
         return None
 
 
