@@ -5,13 +5,14 @@ import os
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.audit.log import open_audit_log
 from padsum.config.nodes import ROSTER_FILE_NAME, load_hospital_config, read_latest_roster
 from padsum.events import ListConfirmed, PlanAccepted
 from padsum.hospital.environment import HospitalEnvironment
 from padsum.hospital.jobs import HospitalJobs
-from padsum.hospital.ledger_copies import open_ledger
+from padsum.hospital.ledger_copies import list_copy_directories, open_ledger
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_roster
 from padsum.learning.admission import JobRefusedError
@@ -21,7 +22,7 @@ from padsum.learning.privacy.accounts import JobAccount
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.settings import LearningSettings
 from padsum.protocol.round_messages import Upload
-from tests.support.cluster import run_padsum
+from tests.support.cluster import run_padsum, write_dataset
 from tests.support.learning import NO_PRIVACY, build_job
 
 JOB_ID, ROUND_ID = "ab", 2
@@ -61,10 +62,12 @@ def test_cohort_has_the_members_that_the_site_had_seen_at_the_job(config, lists_
     assert complete_ledger(config, events) == tuple(range(expected_count))
 
 
-def check_next_job(config, cluster_version, roster_delay_s=0.0, holder_ids=range(1, 7), **fields):
-    """The site is no hub, and checks the job with the ledger that it has stored."""
+def check_next_job(config, cluster_version, roster_delay_s=0.0, holder_ids=range(1, 7), lost_pattern=None, **fields):
+    """The site is no hub, and checks the job with the ledger that it has stored, less the `lost_pattern` files."""
     plan = PlanAccepted(ROUND_ID, b"", "striped", 1, 11, tuple(holder_ids), 1, 1, job_id=JOB_ID)
     complete_ledger(config, [plan], roster_delay_s)
+    for path in list(config.bundle_directory.rglob(lost_pattern)) if lost_pattern else ():
+        path.unlink()
     budget = HospitalBudget(LearningSettings(), config.data_directory, 0, open_ledger(config))
     budget.membership = Membership(frozenset(range(13)), 13)
     model = create_model(build_job(privacy=NO_PRIVACY, **fields), cluster_version=cluster_version)
@@ -75,6 +78,16 @@ def check_next_job(config, cluster_version, roster_delay_s=0.0, holder_ids=range
 def test_site_that_is_no_hub_refuses_if_a_member_may_have_been_added_after_the_job(config, fields):
     with pytest.raises(JobRefusedError, match="from hospital_id=12 on may have been added"):
         check_next_job(config, 1, roster_delay_s=60.0, **fields)
+
+
+@pytest.mark.parametrize("lost_pattern", ["privacy-ledger*", "privacy-ledger*.added"])
+def test_copy_in_the_data_set_keeps_the_members_that_may_have_been_added(config, tmp_path, lost_pattern):
+    write_dataset(tmp_path / "dataset")
+    config = replace(config, learning=replace(config.learning, data=tmp_path / "dataset"))
+    with pytest.raises(JobRefusedError, match="from hospital_id=12 on may have been added"):
+        check_next_job(config, 1, roster_delay_s=60.0, lost_pattern=lost_pattern)
+    [path] = list_copy_directories(config)[0].glob("*.json")
+    assert "first_unproven_id" not in path.read_text()
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,7 @@ from padsum.hospital.other_ledgers import CopyReader, DatasetCopy, merge_foreign
 from padsum.learning.cohorts import Membership
 from padsum.learning.job import DEFAULT_DATASET_NAME
 from padsum.learning.privacy.accounts import JobAccount, PatientSelection
+from padsum.learning.privacy.added_fields import has_other_added_fields, replace_added_fields, write_added_fields
 from padsum.learning.privacy.ledger import LEDGER_NAME, PrivacyLedger
 from padsum.learning.settings import LearningSettings
 from padsum.storage import create_directory, encode_with_checksum, path_exists, write_durably
@@ -47,11 +48,9 @@ class _CopyWriter:
 
     def store_accounts(self, ledger: PrivacyLedger) -> None:
         with self._lock:
-            # A new field would keep 0.5.0 from reading the copy.
+            # `first_unproven_id` stays, since `cohort_ids` would look proven without it.
             jobs = {
-                key: replace(
-                    item, assumed_budget=None, updated_budget=None, statistic_cost=None, first_unproven_id=None
-                )
+                key: replace(item, assumed_budget=None, updated_budget=None, statistic_cost=None)
                 for key, item in ledger.accounts.items()
             }
             if (copy := replace(self.copy, jobs=jobs)) == self.copy:
@@ -61,7 +60,10 @@ class _CopyWriter:
                 if self._is_successor and not path_exists(path := self._directory / copy.successor_marker_name):
                     write_durably(path, b"")
                 ledger.selections.copy_selections(ledger.list_selection_ids(), self._directory)
-                write_durably(self._directory / copy.file_name, encode_with_checksum(copy, msgspec.json))
+                if has_other_added_fields(jobs, self.copy.jobs):
+                    write_added_fields(self._directory / copy.file_name, jobs)
+                stored = replace(copy, jobs={key: replace_added_fields(item) for key, item in jobs.items()})
+                write_durably(self._directory / copy.file_name, encode_with_checksum(stored, msgspec.json))
             except OSError as error:
                 raise OSError(error.errno, f"{error.strerror}: {_describe_write_need(self._directory)}") from error
             self.copy = copy

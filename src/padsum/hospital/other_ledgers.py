@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.errors import check_format_version
 from padsum.learning.privacy.accounts import JobAccount
-from padsum.learning.privacy.ledger import FORMAT_VERSION, StoredLedger, read_ledger_file
+from padsum.learning.privacy.ledger import FORMAT_VERSION, StoredLedger, complete_accounts, read_ledger_file
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.storage import list_directory
 
@@ -52,8 +52,10 @@ class CopyReader:
         self.rehearsal_ids: frozenset[str] = frozenset()
 
     def read_own_copy(self) -> DatasetCopy:
-        paths = list_directory(self.directory, self._empty_copy.file_name)
-        return next(map(_read_copy, paths), self._empty_copy)
+        for path in list_directory(self.directory, self._empty_copy.file_name):
+            copy = _read_copy(path)
+            return replace(copy, jobs=complete_accounts(path, copy.jobs))
+        return self._empty_copy
 
     def read_other_copies(self) -> list[DatasetCopy]:
         """Omit those of a rehearsal: a federation that has enrolled a whole round of hospitals on this data set."""

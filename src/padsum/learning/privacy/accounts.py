@@ -69,7 +69,7 @@ class JobAccount(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     the budget of an uncertain job of which nothing else is known. `updated_budget` is that of the latest signed update
     that the site has seen, which a recovery may take from the log. `statistic_cost` is what the feature statistic had
     cost at the first reservation for training. The members of `cohort_ids` from `first_unproven_id` on may have been
-    added after the job, which 0.5.0 has not recorded. A data set's copy has none of the four.
+    added after the job, which 0.5.0 has not recorded. Of those four, a data set's copy has only the last.
     """
 
     state: AccountState = "seen"

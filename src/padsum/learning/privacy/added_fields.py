@@ -37,6 +37,13 @@ def get_added_fields(account: JobAccount) -> AddedFields:
     return AddedFields(account.assumed_budget, account.updated_budget, account.first_unproven_id)
 
 
+def has_other_added_fields(accounts: Mapping[str, JobAccount], stored: Mapping[str, JobAccount]) -> bool:
+    return any(
+        get_added_fields(item) != (get_added_fields(stored[key]) if key in stored else _NO_FIELDS)
+        for key, item in accounts.items()
+    )
+
+
 def replace_added_fields(account: JobAccount, fields: AddedFields = _NO_FIELDS) -> JobAccount:
     return account if get_added_fields(account) == fields else replace(account, **asdict(fields))
 

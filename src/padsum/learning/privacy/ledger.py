@@ -15,8 +15,8 @@ from padsum.journaled_file import JournaledFile, get_journal_path, read_journal
 from padsum.learning.cohorts import Membership
 from padsum.learning.privacy.accounts import JobAccount, merge_costs
 from padsum.learning.privacy.added_fields import (
-    get_added_fields,
     get_added_path,
+    has_other_added_fields,
     read_added_fields,
     replace_added_fields,
     write_added_fields,
@@ -181,10 +181,7 @@ class PrivacyLedger:
             stored, accounts = self._stored_accounts, self._stored_accounts | changes
             encode_snapshot = cache(partial(_encode_accounts, accounts))
             is_monotone = all(item.merge_copy(stored.get(job_id, item)) == item for job_id, item in changes.items())
-            if any(
-                get_added_fields(item) != get_added_fields(stored.get(job_id, _EMPTY_ACCOUNT))
-                for job_id, item in changes.items()
-            ):
+            if has_other_added_fields(changes, stored):
                 for path in self._paths:
                     write_added_fields(path, accounts)
             for file in self._files:
@@ -234,8 +231,13 @@ def _read_current_file(path: Path) -> dict[str, JobAccount] | None:
             raise _create_damage_error(get_journal_path(path), error) from error
         accounts = accounts or {}
         accounts |= {job_id: item.merge_copy(accounts.get(job_id, item)) for job_id, item in changes.items()}
+    return accounts and complete_accounts(path, accounts)
+
+
+def complete_accounts(path: Path, accounts: Mapping[str, JobAccount]) -> dict[str, JobAccount]:
+    """Return `accounts`, which are those of the ledger at `path`, with the added fields beside it."""
     try:
-        return accounts and read_added_fields(path, accounts)
+        return read_added_fields(path, accounts)
     except msgspec.DecodeError as error:
         raise _create_damage_error(get_added_path(path), error) from error
 
