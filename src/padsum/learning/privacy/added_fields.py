@@ -64,4 +64,4 @@ def read_added_fields(ledger_path: Path, accounts: Mapping[str, JobAccount]) -> 
 
 
 def get_added_path(ledger_path: Path) -> Path:
-    return ledger_path.with_name(f"{ledger_path.name}.added")
+    return ledger_path.parent / f"{ledger_path.name}.added"
