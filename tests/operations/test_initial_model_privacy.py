@@ -32,6 +32,7 @@ def client(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path / "federation")
     client = mock.AsyncMock(config=load_operator_config(tmp_path / "federation"))
     client.get_roster.return_value = client.config.signed_roster.roster
+    client.get_status.return_value.dataset_revisions = {}
     client.reserve_job_number.return_value, client.start_job.return_value = 1, StartedJob("running")
     return client
 
