@@ -3,7 +3,7 @@
 import msgspec
 
 # The highest cluster version that this release can read. It may write that version's fields only once the committed
-# roster has it. Until then they are UNSET, so that they are not encoded.
+# roster has it. Until then they are UNSET, so that they are not encoded. CONTRIBUTING.md names the one exception.
 CLUSTER_VERSION = 2
 # It adds upload IDs, the nonces of key requests, the encryption of their replies, and the grants of buffered pads
 # (docs/memory-snapshots.md).

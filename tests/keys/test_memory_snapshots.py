@@ -396,6 +396,27 @@ async def test_upgraded_key_server_needs_no_new_connections_before_the_commit(ne
         await wait_until_async(condition)
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a key server of 0.5.0 covers no nonce")
+async def test_draws_at_a_key_server_of_0_5_0_need_no_handshake_each(network, monkeypatch):
+    """Those handshakes overload a busy server, which loses rounds."""
+
+    async def count_connection(pool):
+        pools.append(pool)
+        return await open_connection(pool)
+
+    pools, open_connection, draw_count = [], HttpPool._open_connection, 10
+    monkeypatch.setattr(application, "CLUSTER_VERSION", 1)
+    client = network.create_client(0)
+    roster = replace(client._roster.roster, cluster_version=1)
+    client.set_roster(sign_roster(roster, load_authority(network.directory).signer), [1])
+    await client._sources_by_peer[1]._read_server_version()
+    monkeypatch.setattr(HttpPool, "_open_connection", count_connection)
+    for round_id in range(1, draw_count + 1):
+        assert await client.draw_pads(round_id, [1], 64, 25, 25, b"%d" % round_id, WAIT_TIMEOUT_S)
+    with mark_known_issue():
+        assert len(pools) < draw_count
+
+
 async def test_key_server_cannot_lower_the_protection_once_the_cluster_version_is_committed(network, monkeypatch):
     monkeypatch.setattr(application, "CLUSTER_VERSION", 1)
     source = network.create_client(0)._sources_by_peer[1]
