@@ -14,6 +14,10 @@ No daemon was resumed from a snapshot outside the existing tests, and no TLS rec
 | Each handshake is reseeded | Only when its connection is accepted. Two upgraded runs with such a connection answered with equal bytes. It counts as an old connection, and the manual is corrected |
 | With both ends resumed, only a standard call or the secret can be forged | **Too narrow.** After the commit, the server also answers a `draw` by POST without encryption. Refusing that would leave the standard calls. The manual and the README are corrected |
 
+A nonce before the commit departs from the rule on the cluster version, and is safe: no request is stored or forwarded, 0.5.0 ignores the field and the header, and the hospital rejects such a reply.
+CONTRIBUTING.md now has that exception. The [handshakes at a server of 0.5.0](../bugs/handshakes-before-the-commit-lost-rounds.md) are now a known issue, with
+`test_draws_at_a_key_server_of_0_5_0_need_no_handshake_each`. No further fix was built: a kept connection would let a resumed hospital take its first run's pads.
+
 ## Runs on real processes
 
 12 or 14 hospitals on four cores, with up to four federations at once; one run each unless stated.
@@ -21,6 +25,7 @@ No daemon was resumed from a snapshot outside the existing tests, and no TLS rec
 | Run | Result |
 |---|---|
 | An upgrade from 0.5.0 during a job: half of the hospitals, the key server, the rest; the server back and forth; the commit; a pause of the server | Rounds went on within 8 s of each step. 3 of over 250 were abandoned, and `padsum verify` found no violation |
+| The history checker, with an upgrade under 18 faults (seed 9205, 18 hospitals) | P1 to P7 held in 791 rounds. It reported a stall before the commit: a change to three coordinators rightly awaited coordinator 1, which the checker had stopped and did not restart. Not rerun |
 | A key server of 0.5.0 after the commit | No round, rightly. [The status was wrong](../bugs/unencrypted-replies-blamed-the-links.md) |
 | Keys of 1 byte, 4 MiB and 320 MiB, and the stock of 4,096 links, on an encrypted socket | Both ends had equal key, and one byte more was refused. The server's peak was 1.8 GB |
 | A job that can never fit, on full pools | **Accepted and stalled**, with the note that its fit is unknown, after one centering round. The status named the expiry and its remedy, an equal job was then refused, and a small one saved 124 rounds. In a second run, a lower `coordinate_fraction` let rounds be saved |
