@@ -83,7 +83,7 @@ def test_nodes_upgrade_one_by_one_in_mid_job_and_then_commit_the_cluster_version
         (tmp_path / f"{name}.upgraded").touch()
         cluster.start([name])
         if name.startswith("hospital-"):
-            return cluster.wait_for_inclusion(int(name.removeprefix("hospital-")))
+            return cluster.wait_for_inclusion(int(name.removeprefix("hospital-")), excludes_active_rounds=True)
         cluster.wait_for_status(
             lambda status: all(item.state in ("leader", "follower") for item in status.replication.replicas), "all vote"
         )

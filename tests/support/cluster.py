@@ -102,9 +102,14 @@ class RunningCluster(LocalCluster):
             lambda status: status.saved_round_count >= expected_count, f"{expected_count} rounds are saved"
         )
 
-    def wait_for_inclusion(self, hospital_id):
-        """Wait until a round that is saved after this call lists `hospital_id`."""
-        round_id = self.wait_for_status(lambda _: True, "a leader answers").version_round_id
+    def wait_for_inclusion(self, hospital_id, *, excludes_active_rounds=False):
+        """Wait until a round that is saved after this call lists `hospital_id`.
+
+        A round that is active at the call can list the upload of a process that has stopped since.
+        """
+        before = self.wait_for_status(lambda _: True, "a leader answers")
+        excluded_ids = [item.round_id for item in before.active_rounds] if excludes_active_rounds else []
+        round_id = max([before.version_round_id, *excluded_ids])
         return self.wait_for_status(
             lambda status: any(
                 hospital.hospital_id == hospital_id and (hospital.last_included_round_id or 0) > round_id

@@ -1,6 +1,7 @@
 """Key clients that buffer a device's key, and exchange their messages through the leader's relay."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ class Relay:
         self.elapsed_s = 0
         self.clients = {}
         self.report_count = 0
+        self._round_ids = itertools.count(1)
         self._tasks = {}
         self._relay = key_relay.KeyRelay(self._send_forward, self._get_demands)
 
@@ -66,8 +68,8 @@ class Relay:
         stock = await self.clients[0].get_stock([1], 30)
         return min(stock.outgoing_bytes[0], stock.stock_bytes[0] - stock.outgoing_bytes[0])
 
-    async def draw_pad(self, sender_id=0):
-        pads = await self.clients[sender_id].draw_pads(1, [1 - sender_id], self.pad_bytes, 25, 25)
+    async def draw_pad(self, sender_id=0, round_id=1):
+        pads = await self.clients[sender_id].draw_pads(round_id, [1 - sender_id], self.pad_bytes, 25, 25)
         return pads.get(1 - sender_id)
 
     async def wait_for_stock(self):
@@ -79,9 +81,10 @@ class Relay:
     async def run_round(self):
         """Wait for stock, check that both ends get equal pads in both directions, and return the last pad."""
         await self.wait_for_stock()
+        round_id = next(self._round_ids)  # The copies of a round are kept only for 25 s after its first draw.
         for sender_id in (0, 1):
-            pad = await self.draw_pad(sender_id)
-            copies = await self.clients[1 - sender_id].fetch_pads(1, {sender_id: pad.reference}, self.pad_bytes)
+            pad = await self.draw_pad(sender_id, round_id)
+            copies = await self.clients[1 - sender_id].fetch_pads(round_id, {sender_id: pad.reference}, self.pad_bytes)
             assert (read_material(copies[sender_id]), copies[sender_id].key_id) == (read_material(pad), pad.key_id)
         return pad
 
