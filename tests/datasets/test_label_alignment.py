@@ -244,3 +244,12 @@ def test_site_refuses_a_job_whose_subtype_may_be_a_negative_further_finding(tmp_
     job = api.build_job(**get_job_fields(dataset) | {"labels": ["mass"], "label_map": {"tumor": ["mass"]}})
     with pytest.raises(JobRefusedError, match="`tumor,mass`"):
         build_contributor(dataset=dataset).check_job(create_model(job))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a public layout rules out a label that it never names")
+def test_public_layout_is_not_negative_for_a_label_that_it_names_differently(tmp_path):
+    cells, header = ["normal", "infiltrates"], "ImageID,Labels,ImageDir,Projection"
+    normal_values, synonym_values = align_cells(tmp_path, cells, ["infiltration"], absent=None, header=header)
+    assert normal_values == [0]
+    with mark_known_issue():
+        assert synonym_values != [0]
