@@ -55,6 +55,8 @@ LOST_MESSAGE_AVOIDANCE_S = 60.0
 PRESENCE_TIMEOUT_S = 12.0
 # A hospital whose connections keep breaking opens the next one within this time.
 REDIAL_TIMEOUT_S = 3.0
+# After the break of a session, its hospital still counts as reachable for at least this long.
+FIRST_REDIAL_TIMEOUT_S = 1.0
 IDLE_TIMEOUT_S = 30.0
 # The limit outside rounds. A leader adds what its rounds' uploads need.
 BASE_FRAME_LIMIT_BYTES = 2**18
@@ -166,6 +168,7 @@ class Aggregator:
         self._connections_by_hospital: dict[int, list[HospitalConnection]] = {}
         self._connection_ids = itertools.count()
         # By hospital: the age of its latest connection, open or not, until that reaches REDIAL_TIMEOUT_S.
+        # The break of a session lowers it, so that FIRST_REDIAL_TIMEOUT_S remain from its last byte.
         self.dial_ages_s: dict[int, float] = {}
         self._attachment: _Attachment | None = None
         self._upload_limit_bytes = 0
@@ -233,6 +236,9 @@ class Aggregator:
         del self.connections[connection.connection_id]
         connection.queued_messages.clear()
         self._connections_by_hospital[connection.hospital_id].remove(connection)
+        if connection.has_session and (silence_s := connection.meter.silence_s) < FIRST_REDIAL_TIMEOUT_S:
+            age_s = REDIAL_TIMEOUT_S - FIRST_REDIAL_TIMEOUT_S + silence_s
+            self.dial_ages_s[connection.hospital_id] = min(self.dial_ages_s.get(connection.hospital_id, age_s), age_s)
         if connection.has_session and self._attachment is not None:
             notice = messages.ConnectionClosed(connection.connection_id, connection.hospital_id)
             self._attachment.uplink.link.send(notice)
