@@ -12,7 +12,7 @@ from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
 from tests.simulation.read_faults import READ_FAULT_KINDS, ReadFaults
 from tests.simulation.test_handover import run_until_saved
-from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 from tests.support.planting import plant_wrappers
 
 SEED_COUNT = 5
@@ -152,6 +152,27 @@ def test_rounds_do_not_wait_for_the_reads_of_one_disk(disturb, is_hung):
     def run_faults(simulation):
         faults, saved_rounds = simulation.faults, simulation.checker.saved_rounds
         disturb(simulation, lambda machine: faults.add_read_fault(machine, FAULT_DURATION_S, is_hung=is_hung))
+        expected_count = len(saved_rounds) + 3
+        run_until(simulation, lambda: len(saved_rounds) >= expected_count, RESUMPTION_TIMEOUT_S)
+
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+@pytest.mark.parametrize("is_hung", [True, False], ids=["hung", "failing"])
+def test_lagging_follower_gets_recent_blobs_although_the_reads_of_the_leader_fail(is_hung):
+    """The other follower has stopped, so the next commit needs the lagging one."""
+
+    def run_faults(simulation):
+        leader, lagging, other = run_until_healthy(simulation)
+        saved_rounds = simulation.checker.saved_rounds
+        run_until_saved(simulation, 1)
+        run_until_sent(simulation, "Manifests")
+        lagging.disk.latency_s, latency_s = 0.5, lagging.disk.latency_s
+        run_until_saved(simulation, 1)
+        simulation.faults.add_read_fault(leader, FAULT_DURATION_S, is_hung=is_hung)
+        other.stop()
+        lagging.disk.latency_s = latency_s
+        simulation.faults._repair_after(FAULT_DURATION_S, other.start)
         expected_count = len(saved_rounds) + 3
         run_until(simulation, lambda: len(saved_rounds) >= expected_count, RESUMPTION_TIMEOUT_S)
 

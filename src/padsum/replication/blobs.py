@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,10 +14,28 @@ MIN_BULK_FILE_COUNT = 8
 RECENT_BLOB_COUNT = 512
 # A staged blob whose entry has not followed by then is deleted. No round lasts longer.
 STAGING_LIFETIME_S = 600.0
+# The limits of all blobs in RecentBlobs together.
+MAX_RECENT_BLOB_BYTES = 16 * 2**20
+MAX_RECENT_BLOB_COUNT = 32
 
 
 def has_digest(data: bytes, digest: bytes) -> bool:
     return hashlib.sha256(data).digest() == digest
+
+
+class RecentBlobs:
+    """The blobs of the latest proposals. A lagging follower needs them before it can acknowledge the next commit."""
+
+    def __init__(self) -> None:
+        # By digest, the oldest first.
+        self.contents: dict[bytes, bytes] = {}
+
+    def add_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        """An empty blob stands for a staged one."""
+        self.contents |= {digest: data for digest, data in blobs.items() if 0 < len(data) <= MAX_RECENT_BLOB_BYTES}
+        size_bytes = sum(map(len, self.contents.values()))
+        while size_bytes > MAX_RECENT_BLOB_BYTES or len(self.contents) > MAX_RECENT_BLOB_COUNT:
+            size_bytes -= len(self.contents.pop(next(iter(self.contents))))
 
 
 class RecentSizes:

@@ -18,7 +18,7 @@ import msgspec
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
 from padsum.legacy.log_state import UNNAMED_JOB_ID
-from padsum.replication.blobs import STAGING_LIFETIME_S, BlobFiles, RecentSizes, StagedBlob, has_digest
+from padsum.replication.blobs import STAGING_LIFETIME_S, BlobFiles, RecentBlobs, RecentSizes, StagedBlob, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskReadError, DiskWriteError, ReplicationError
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, LogRecord, LogSnapshot, StateT
@@ -142,6 +142,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.segment_end_hashes: dict[int, bytes] = {}
         # Only the stored ones raise the reserve: a staged blob may never get its entry.
         self.recent_blob_sizes, self._stored_blob_sizes = RecentSizes(), RecentSizes()
+        self.recent_blobs = RecentBlobs()
         self._observer = observer
         self._staged_blobs: dict[bytes, StagedBlob] = {}
         # Held while the files in the staging directory change. It leaves the other threads to the log.
@@ -416,6 +417,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
                 await self._archive_bytes(self._unreadable_data)
                 self._unreadable_data, self.has_cut_entries = b"", False
             await self._write_records(snapshots[equal_count:], records[equal_count:])
+        if is_proposal:
+            self.recent_blobs.add_blobs(blobs)
         self.mark_committed(records[-1].commit_index)
 
     async def correct_header(self, first_index: int) -> bool:

@@ -26,6 +26,8 @@ from padsum.storage import FileReadError
 
 # Together they hold about 32 MiB, which fills a link of 1 Gbit/s up to a round trip of 200 ms.
 PREFETCHED_BATCH_COUNT = 4
+# After this long, a read of blobs that are all still in memory is no longer awaited.
+RECENT_BLOB_READ_TIMEOUT_S = 0.5
 
 Reply = TypeVar("Reply")
 MissingBlobCheck = Callable[[Any, bytes], Awaitable[None]]
@@ -74,8 +76,12 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
 
 
 async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) -> list[dict[bytes, bytes | None]]:
-    """Return the blobs of each group of digests, up to the one that takes their size past BATCH_BLOB_BYTES."""
+    """Return the blobs of each group of digests, up to the one that takes their size past BATCH_BLOB_BYTES.
+
+    The disk comes first, because its read finds damage. Memory replaces a read that fails or is late.
+    """
     read_errors: list[FileReadError] = []
+    recent_blobs = dict(store.recent_blobs.contents)
 
     def read_blob(digest: bytes) -> bytes | None:
         """The receiver asks each replica for a missing blob with FetchBlob, whose reply distinguishes a read error."""
@@ -83,7 +89,7 @@ async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) 
             return store.blobs.read_blob(digest)
         except FileReadError as error:
             read_errors.append(error)
-            return None
+            return recent_blobs.get(digest)
 
     def read_groups() -> list[dict[bytes, bytes | None]]:
         batch, size_bytes = [], 0
@@ -93,7 +99,17 @@ async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) 
                 break
         return batch
 
-    result = await store.run_read(read_groups)
+    if not all(digest in recent_blobs for digests in groups for digest in digests):
+        result = await store.run_read(read_groups)
+    else:
+        task = asyncio.create_task(store.run_read(read_groups))
+        try:
+            await asyncio.wait([task], timeout=RECENT_BLOB_READ_TIMEOUT_S)
+        finally:
+            # A read ends only with its thread, so the cancellation is not awaited.
+            if not (is_late := task.cancel()):
+                task.exception()
+        result = [{digest: recent_blobs[digest] for digest in group} for group in groups] if is_late else task.result()
     for error in read_errors:
         store.record_read_error(error)
     return result
