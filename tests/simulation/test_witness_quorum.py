@@ -22,6 +22,7 @@ from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 from tests.simulation.old_disks import OldDisks
 from tests.simulation.test_old_disks import find_leader, find_refusal
 from tests.simulation.test_sequences import run_until
+from tests.support.latest_job import get_job_state
 
 HOSPITAL_COUNT, MIN_PARTICIPANTS = 23, 10
 QUORUM_SIZE = 14
@@ -333,10 +334,18 @@ def test_closed_round_awaits_holders_that_store_its_entry_unless_they_hang(write
         run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= 3, 120)
         monkeypatch.setattr(disk_writer, "asyncio", SimpleNamespace(Event=asyncio.Event, to_thread=write_slowly))
         monkeypatch.setattr(simulation.checker, "observe_message", record_close)
-        run_until(simulation, lambda: len(close_times) >= 2, 300)
-        (round_id, first_time), (_, second_time) = list(close_times.items())[:2]
+        run_until(simulation, lambda: close_times, 300)
+        [(round_id, first_time)] = close_times.items()
+        if is_awaited:
+            run_until(simulation, lambda: len(close_times) >= 2, 300)
+        else:
+            # No later round closes while all hospitals report hung disks.
+            leader = next(machine.term.leader for machine in simulation.coordinators if machine.term)
+            assert get_job_state(leader.state).closed_entries
+            run_until(simulation, lambda: not get_job_state(leader.state).closed_entries, 300)
+            run_until(simulation, lambda: len(leader.health.reported_penalties) == len(simulation.hospitals), 300)
         assert (round_id in simulation.checker.saved_rounds) == is_awaited
-        assert second_time - first_time < settings.timeout_s / 2
+        assert simulation.timeline.now - first_time < settings.timeout_s / 2
         raise ScenarioEndedError
 
     with pytest.raises(ScenarioEndedError):
