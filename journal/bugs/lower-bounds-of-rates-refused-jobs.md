@@ -15,4 +15,8 @@ Waiting alone was the first plan; it would have left the full pools. Refusing no
 
 **Cost.** Such a refusal takes up to 10 s. An oversized job on full pools is accepted, and its status then names the shortage.
 
+**Open.** That job [stalls](../decisions/check-of-reply-encryption.md), which the README lists as a known issue. The expected failure is `test_job_that_can_never_fit_is_refused_on_full_pools`.
+The leader alone cannot fix it: a slow and a fast link with full pools send the same report, so a refusal would bring back the bug above. A hospital would have to measure the rate with a larger test draw, which was not built.
+That test gives the leader the same report as `test_rate_of_a_full_pool_refuses_no_job`, so a fix must give it a measured one.
+
 **Tests.** `test_first_rate_estimates_of_a_few_links_refuse_no_job`, `test_rate_of_a_full_pool_refuses_no_job`, `test_job_that_does_not_fit_is_refused_once_the_rates_have_settled`.

@@ -16,6 +16,8 @@ Only the hubs refused a second count, which ran with 13 sites. [Every site shoul
 
 **Cost.** One small write per data set, only at a site that has such a job. A damaged file stops the start, as a damaged copy does.
 
-**Not covered.** The mark is lost if all `.added` files are deleted and a ledger is kept. From the coordinators' upgrade on, the leader checks the cohorts too.
+**Open.** The mark is lost if all `.added` files are deleted and a ledger is kept. From the coordinators' upgrade on, the leader checks the cohorts too.
+The README lists it as a known issue, and the expected failure is `test_site_that_has_lost_all_added_files_refuses_if_a_member_may_have_been_added`.
+Computing the mark at each start was considered and not built: a ledger does not say which cohorts were guessed, so a site could also refuse after a job whose cohort it had recorded exactly.
 
 **Test.** `test_copy_in_the_data_set_keeps_the_members_that_may_have_been_added`.

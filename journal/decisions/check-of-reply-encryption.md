@@ -33,7 +33,7 @@ CONTRIBUTING.md now has that exception. The [handshakes at a server of 0.5.0](..
 | A trunk link of the fixed sparse graph has no key, or answers with errors | Other links replaced it: five rounds in 43 s and in 10 s |
 | Two unpaced jobs beside a paced one on hubs with a site limit, twice for 480 s | 24 and 28 rounds, where the key allows about 32. The paced job was always on time, and the unpaced ones had equal counts, with gaps of up to 126 s |
 
-The accepted job is the documented cost of refusing no job that fits. Idle devices usually have full pools, so it is no rare case. Measuring such a pool by a larger test draw would allow a refusal, and was not tried.
+The accepted job is an [open bug](../bugs/lower-bounds-of-rates-refused-jobs.md), and the cost of refusing no job that fits. Idle devices usually have full pools, so it is no rare case. Measuring such a pool by a larger test draw would allow a refusal, and was not tried.
 
 The key rate explains gaps of about 45 s in the last run, and [expiring buffers](../bugs/early-replacement-starved-a-link.md) the rest. That breaks no promise: the order and the shares hold, and each job saved within 180 s. No bound on the gaps is proved.
 

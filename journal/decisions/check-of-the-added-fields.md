@@ -2,7 +2,8 @@
 
 A model that had not written [the fix](../bugs/job-update-made-ledger-unreadable.md) ran unchanged programs as separate processes: 12 to 19 hospitals and 3 coordinators on five shared cores. Each trial ran once.
 
-**Two bugs:** [a restored site took a cohort as proven](../bugs/restored-site-took-cohort-as-proven.md), and [`job list` hid an unreadable model](../bugs/job-list-hid-an-unreadable-model.md). No patient overspent, and no site lost a lowered epsilon.
+**Two bugs:** [a restored site took a cohort as proven](../bugs/restored-site-took-cohort-as-proven.md), and [`job list` hid an unreadable model](../bugs/job-list-hid-an-unreadable-model.md). The first is still open for a site that loses all its `.added` files.
+No patient overspent, and no site lost a lowered epsilon.
 The fix had also broken `test_budgets_hold[2]`, since a simulated disk's paths have no `with_name`.
 
 | Trial | Result |

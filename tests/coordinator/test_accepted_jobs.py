@@ -19,6 +19,7 @@ from padsum.protocol.messages import decode_hospital_message, encode_message
 from padsum.protocol.stock_reports import build_stock_report, decode_stock_report
 from padsum.scheduling.settings import MAX_UNVERIFIED_PAD_BYTES, RoundSettings
 from padsum.scheduling.stock import LinkStock
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import build_job
 from tests.support.terms import HOSPITAL_COUNT, POLICY, MemoryLog, create_job, run_term
 
@@ -153,6 +154,20 @@ async def test_rate_of_a_full_pool_refuses_no_job(control, rate, expected_text, 
     report_buffered_links(control, rate, is_lower_bound=True, hospital_ids=hospital_ids)
     reply = await check_large_job(control)
     assert not reply.warnings and any(expected_text in note for note in reply.notes)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the rate of a full pool is not measured")
+async def test_job_that_can_never_fit_is_refused_on_full_pools(control):
+    """Links that generate 350 B/s send this report, but so do faster ones. A fix must also change the reports."""
+    report_buffered_links(control, 350.0, is_lower_bound=True)
+    refusal = ""
+    try:
+        await check_large_job(control)
+    except ConfigError as error:
+        refusal = str(error)
+    with mark_known_issue():
+        assert refusal
+    assert "can never hold" in refusal
 
 
 @pytest.mark.parametrize("value", ["", "x", "0", 7, "00" * 100])

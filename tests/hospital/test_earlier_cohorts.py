@@ -23,6 +23,7 @@ from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.settings import LearningSettings
 from padsum.protocol.round_messages import Upload
 from tests.support.cluster import run_padsum, write_dataset
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY, build_job
 
 JOB_ID, ROUND_ID = "ab", 2
@@ -88,6 +89,18 @@ def test_copy_in_the_data_set_keeps_the_members_that_may_have_been_added(config,
         check_next_job(config, 1, roster_delay_s=60.0, lost_pattern=lost_pattern)
     [path] = list_copy_directories(config)[0].glob("*.json")
     assert "first_unproven_id" not in path.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only the .added files have first_unproven_id")
+def test_site_that_has_lost_all_added_files_refuses_if_a_member_may_have_been_added(config):
+    refusal = ""
+    try:
+        check_next_job(config, 1, roster_delay_s=60.0, lost_pattern="*.added")
+    except JobRefusedError as error:
+        refusal = str(error)
+    with mark_known_issue():
+        assert refusal
+    assert "may have been added" in refusal
 
 
 @pytest.mark.parametrize(
