@@ -8,6 +8,7 @@
 Failed reads had the same effect. The first guess, that a save waited for the hospitals' acknowledgements, was wrong: no further round was even closed.
 
 **Fix.** Each replica keeps the blobs of its latest proposals in memory, at most 32 and 16 MiB. They answer a peer's fetch if the read fails, or has taken 0.5 s. The disk still comes first, since that read finds damage.
+A first version also answered backups from memory, which hid the failed reads from them, as an existing test showed.
 
 **Cost and limit.** Up to 16 MiB per coordinator. A follower that lacks more than that still needs a replica whose reads work.
 

@@ -376,7 +376,7 @@ async def test_backup_copies_from_another_coordinator_if_the_followers_cannot_se
     await cluster.wait_until_healthy()
     leader_id, *_ = await cluster.save_rounds(1)
     await cluster.wait_until_healthy()
-    plant_wrappers(monkeypatch, {"coordinator.replica.serve_fetch": refuse_followers})
+    plant_wrappers(monkeypatch, {"coordinator.replica.serve_stored_fetch": refuse_followers})
 
     assert (await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")).saved_round_count == 1
 

@@ -38,7 +38,7 @@ from padsum.replication.messages import FetchBlob, FetchRecords, Lineage, Replic
 from padsum.replication.pruning import release_shared_blobs
 from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
-from padsum.replication.transfer import serve_fetch
+from padsum.replication.transfer import serve_stored_fetch
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import NotLeaderError
@@ -320,7 +320,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 await self.get_round_leadership().confirm_term()
                 return await self.get_log_position(index)
             case FetchRecords() | FetchBlob():
-                return await serve_fetch(self._store, request)
+                return await serve_stored_fetch(self._store, request)
             case requests.HandOverLeadership(successor_id):
                 return await self.hand_over(successor_id, OPERATOR_DRAIN_TIMEOUT_S)
             case requests.AcceptLog(generation):

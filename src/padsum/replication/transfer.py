@@ -38,10 +38,18 @@ class Source(Protocol):
 
 
 async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
+    """Answer a peer, for which a commit may wait."""
+    if isinstance(request, FetchRecords):
+        return await read_batch(store, request, dict(store.recent_blobs.contents))
+    return await serve_stored_fetch(store, request)
+
+
+async def serve_stored_fetch(store: AnyStore, request: FetchRequest) -> object:
+    """Blobs come only from the disk, so that a backup reports reads that fail."""
     if isinstance(request, FetchRecords):
         return await read_batch(store, request)
     if isinstance(request, FetchBlobs):
-        groups = await _read_blob_groups(store, [[digest] for digest in request.digests])
+        groups = await _read_blob_groups(store, [[digest] for digest in request.digests], {})
         return [data for group in groups for data in group.values()]
     if isinstance(request, FetchBlob):
         if (data := await store.read_blob(request.digest)) is None:
@@ -52,7 +60,9 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
     return data
 
 
-async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
+async def read_batch(
+    store: AnyStore, request: FetchRecords, recent_blobs: dict[bytes, bytes] | None = None
+) -> RecordBatch[Any]:
     if not await store.has_entry(request.target.index, request.target.entry_hash):
         raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
     indexes = store.state.pruned_indexes
@@ -63,7 +73,7 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
         return RecordBatch(records, {}, omitted_digests, *prunes)
     needed_digests = [store.get_needed_digests(record.entry) for record in records]
     batch = RecordBatch[Any]([], {}, [], *prunes)
-    for record, blobs in zip(records, await _read_blob_groups(store, needed_digests), strict=False):
+    for record, blobs in zip(records, await _read_blob_groups(store, needed_digests, recent_blobs or {}), strict=False):
         batch.records.append(record)
         for digest, data in blobs.items():
             if data is not None:
@@ -75,13 +85,14 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
     return batch
 
 
-async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) -> list[dict[bytes, bytes | None]]:
+async def _read_blob_groups(
+    store: AnyStore, groups: Sequence[Sequence[bytes]], recent_blobs: dict[bytes, bytes]
+) -> list[dict[bytes, bytes | None]]:
     """Return the blobs of each group of digests, up to the one that takes their size past BATCH_BLOB_BYTES.
 
-    The disk comes first, because its read finds damage. Memory replaces a read that fails or is late.
+    The disk comes first, because its read finds damage. `recent_blobs` replace a read that fails or is late.
     """
     read_errors: list[FileReadError] = []
-    recent_blobs = dict(store.recent_blobs.contents)
 
     def read_blob(digest: bytes) -> bytes | None:
         """The receiver asks each replica for a missing blob with FetchBlob, whose reply distinguishes a read error."""
@@ -99,7 +110,7 @@ async def _read_blob_groups(store: AnyStore, groups: Sequence[Sequence[bytes]]) 
                 break
         return batch
 
-    if not all(digest in recent_blobs for digests in groups for digest in digests):
+    if not recent_blobs or not all(digest in recent_blobs for digests in groups for digest in digests):
         result = await store.run_read(read_groups)
     else:
         task = asyncio.create_task(store.run_read(read_groups))
