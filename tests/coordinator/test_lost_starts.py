@@ -17,6 +17,7 @@ from padsum.protocol.log import JobSchedule, JobScheduled, LogRecovered, RosterC
 from padsum.protocol.messages import BudgetReport
 from padsum.protocol.roster import sign_roster
 from tests.coordinator.test_job_control import list_statuses, report_budgets, set_status, update_job, wait_for_statuses
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.statuses import create_status
 from tests.support.terms import HOSPITAL_COUNT, POLICY, SIGNER, MemoryLog, run_term, start_job
 from tests.support.waiting import wait_until_async
@@ -152,6 +153,20 @@ async def test_job_ends_without_a_cost_if_a_hospital_has_seen_a_later_revision_o
         control.term.leader.sessions.budgets[0] = BudgetReport(offered_revisions={model.job_id: offered_revision})
         await wait_for_statuses(control, "stopped", "stopped" if is_ended else "running")
     assert list_cost_states(memory_log) == ["lost", "closed" if is_ended else "open"]
+
+
+@pytest.mark.parametrize("offered_revision", [1, None], ids=["update", "stop"])
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a queued job is compared with the reports")
+async def test_started_job_ends_if_returning_hospitals_report_its_lost_change(offered_revision):
+    model = await recover_queue(memory_log := MemoryLog())
+    present_count = HOSPITAL_COUNT - POLICY.min_participants + 1
+    async with run_term(memory_log, max_active_jobs=1) as control:
+        report_budgets(control, math.inf, range(present_count))
+        await wait_for_statuses(control, "stopped", "running", "queued")
+        report = BudgetReport(offered_revisions={model.job_id: offered_revision})
+        control.term.leader.sessions.budgets.update(dict.fromkeys(range(present_count, HOSPITAL_COUNT), report))
+        with mark_known_issue():
+            assert control._list_lost_starts() == [model.job_id]
 
 
 async def test_changed_job_that_has_also_run_ends_with_its_whole_budget():

@@ -9,7 +9,7 @@ import pytest
 from PIL import Image
 
 from padsum import api
-from padsum.datasets.dataset import DataError, load_dataset
+from padsum.datasets.dataset import ATTRIBUTE_NAMES, DataError, load_dataset
 from padsum.datasets.importer import check_source
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.patient_hashes import PatientSecret
@@ -19,6 +19,7 @@ from padsum.errors import ConfigError
 from padsum.operations.patient_secret import SECRET_FILE_NAME
 from tests.support.cluster import run_padsum
 from tests.support.images import encode_dicom
+from tests.support.known_issues import KnownIssueError
 from tests.support.patients import BACKBONE, collect_hashes, create_bundle, import_patients, write_export
 
 
@@ -232,6 +233,27 @@ def test_shuffled_pseudonyms_of_new_embeddings_are_refused_and_corrected_labels_
         import_embeddings("embeddings:second", generator.permutation(400), labels)
     labels[:8] ^= 1
     import_embeddings("embeddings:second", np.arange(400), labels)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only findings and sex are compared")
+def test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages(tmp_path, bundle):
+    def import_embeddings(name, patient_ids):
+        arrays = {"embeddings": generator.normal(size=(400, 8)), "labels": np.zeros((400, 1), int), "ages": ages}
+        np.savez(tmp_path / "mass.npz", patient_ids=patient_ids, **arrays)
+        api.import_data(tmp_path / "mass.npz", tmp_path / "dataset", backbone=name, stable_patient_ids=bundle)
+
+    generator = np.random.default_rng(0)
+    ages = generator.integers(18, 90, 400)
+    import_embeddings("embeddings:first", np.arange(400))
+    import_embeddings("embeddings:second", np.arange(400))
+    splits = load_dataset(tmp_path / "dataset").splits.values()
+    assert {age for split in splits for age in split.attributes[:, ATTRIBUTE_NAMES.index("age")]} == set(ages)
+    try:
+        import_embeddings("embeddings:third", generator.permutation(400))
+    except DataError as error:
+        assert "may not be stable" in str(error)
+    else:
+        raise KnownIssueError("the shuffled IDs were imported")
 
 
 @pytest.mark.parametrize("prevalences", [(0.02, 0.2), (0.3, 0.05)])

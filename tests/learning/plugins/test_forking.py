@@ -13,6 +13,7 @@ from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import Examples, TrainerContext, TrainerError
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.learning import NO_PRIVACY
 
 pytest.importorskip("flwr")
@@ -172,6 +173,30 @@ __import__("gc").collect()
     assert len({*first[:2], *second[:2]}) == 4
     expected = [torch.rand(1, generator=torch.Generator().manual_seed(seed)).item() for seed in (42, -1)]
     assert list(first[2:]) == list(second[2:]) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a fork reseeds only generators without a seed")
+def test_generator_that_the_import_seeds_with_entropy_does_not_repeat_its_numbers(open_trainer):
+    statement = "generators = [np.random.default_rng(list(os.urandom(16))) for _ in range(4)]"
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    with mark_known_issue():
+        assert first != second
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the seed's size is taken for its origin")
+def test_large_fixed_torch_seed_repeats_its_numbers_beside_a_call_of_seed(open_trainer):
+    pytest.importorskip("torch")
+    statement = """
+import torch, types
+torch.Generator().seed()
+generator = torch.Generator().manual_seed(0xDEADBEEFCAFEBABE)
+generators = [types.SimpleNamespace(random=lambda: torch.rand(1, generator=generator).item())] * 4
+"""
+    trainer = open_trainer(statement + GENERATOR_CLIENT_STATEMENT, "GeneratorClient")
+    first, second = train_round(trainer, 1), train_round(trainer, 2)
+    with mark_known_issue():
+        assert first == second
 
 
 @pytest.mark.parametrize("is_suspended", [False, True], ids=["import", "awaited approval"])
