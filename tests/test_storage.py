@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import os
 
 import msgspec
@@ -7,6 +8,7 @@ import pytest
 from padsum.errors import PadsumError
 from padsum.storage import (
     append_durably,
+    create_directory,
     decode_with_checksum,
     encode_with_checksum,
     lock_directory,
@@ -110,3 +112,35 @@ def test_files_with_and_without_a_checksum_open_in_both_readers(codec):
     state = StoredState({1: 0.5}, b"digest")
     assert decode_with_checksum(codec.encode(state), StoredState, codec) == state
     assert codec.decode(encode_with_checksum(state, codec), type=StoredState) == state
+
+
+@pytest.mark.parametrize("relative_path", ["blobs", "blobs/f7"])
+def test_directory_of_a_killed_process_is_synced_once(tmp_path, monkeypatch, relative_path):
+    (tmp_path / "blobs").mkdir()
+    synced_directories = []
+    monkeypatch.setattr("padsum.storage.sync_directory", synced_directories.append)
+    for _ in range(2):
+        create_directory(tmp_path / relative_path)
+    assert synced_directories.count(tmp_path) == 1
+
+
+def test_failed_sync_of_an_existing_directory_is_repeated(tmp_path, monkeypatch):
+    def fail_sync(directory):
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr("padsum.storage.sync_directory", fail_sync)
+    for _ in range(2):
+        with pytest.raises(OSError, match="Input/output"):
+            create_directory(tmp_path)
+    assert tmp_path.is_dir()
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EINVAL, errno.EROFS])
+def test_existing_directory_is_usable_in_a_parent_that_cannot_be_synced(tmp_path, monkeypatch, error_number):
+    def sync_own_directory(directory):
+        if directory != tmp_path:
+            raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr("padsum.storage.sync_directory", sync_own_directory)
+    create_directory(tmp_path / "data")
+    assert (tmp_path / "data").is_dir()

@@ -34,6 +34,9 @@ HUNG_WRITE_TEXT = f"the disk hangs: a write to the data directory has not return
 FileWriter = Callable[[Path, bytes], None]
 ValueT = TypeVar("ValueT")
 
+# The directories whose entry in their parent this process has synced.
+_durable_directories: set[Path] = set()
+
 
 class FileReadError(OSError):
     """A read of `path` has failed, so its content is unknown. It may be intact."""
@@ -115,10 +118,19 @@ def create_directory(directory: Path, mode: int = 0o700, parent_mode: int = 0o70
             # A parent that can be written but not read cannot be opened.
             os.sync()
         except BaseException:
-            # A repetition would find the directory, and never sync its entry.
+            # After a failed fsync, a second one can succeed without writing the entry.
             with suppress(OSError):
                 directory.rmdir()
             raise
+    elif directory not in _durable_directories:
+        # Another process may have been killed between its mkdir and its fsync.
+        try:
+            sync_directory(directory.parent)
+        except OSError as error:
+            # The parent may be another user's, or on a file system that is read-only or has no fsync.
+            if error.errno not in (errno.EACCES, errno.EPERM, errno.EINVAL, errno.EROFS):
+                raise
+    _durable_directories.add(directory)
 
 
 def write_durably(path: Path, *parts: bytes | memoryview) -> None:
