@@ -41,8 +41,19 @@ The ranges of the other three overlap. The key clients' ping with a fresh nonce 
 I did not time the fixes one by one. On buffered key, each pad now awaits its holder's grant, which alone cost 10% with 14 hospitals. The fixes stay, because they close a reuse of pads and the loss of a saved round.
 The earlier loss in `consortium` did not show again; 0.5.0's own runs differ by more than it.
 
+## With the save quorum and the encrypted key replies
+
+`0c829987` and `c2079c12` ran in the same way. No run had a violation. Other tenants took CPU time, above all in the first two runs of the fixes (736 and 410 s) and the second of 0.5.0 (612 s; the others 73 to 168 s).
+
+| Updates per hour | 0.5.0 | With the fixes |
+|---|---|---|
+| `reference` | 159,037; 145,717; 144,554 | 152,418; 144,858; 141,120 |
+| `wan` | 139,348; 124,560; 136,966 | 118,745; 127,274; 133,311 |
+| `standard_devices` | 63,720; 54,166; 60,923 | 40,126; 41,788; 45,443 |
+| `consortium`, weighted | 148,277; 142,087; 148,952 | 140,295; 141,181; 141,560 |
+
+`reference` is 1 to 4% lower in each pair, and `consortium` 1 to 5%. `standard_devices` has lost 31% of its median, and 25% in the least disturbed pair. `wan`'s pairs disagree. All four together take 6% more CPU time.
+
 ## Under faults
 
 A whole `consortium` at `376c7274` saved 691 rounds under 51 faults, without a violation or an unexpected exit. Tests loaded that machine, and its paced jobs were not always on time, so its rates say nothing.
-
-The code for GPUs has still not run on one, since none could be started.
