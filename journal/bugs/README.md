@@ -82,6 +82,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A data set that was damaged under a running daemon entered every round](data-set-damaged-under-the-daemon.md)
 - [A decision before a site's first job had no copy](decision-before-the-first-job-had-no-copy.md)
 - [A site sent the statistic after refusing it, and stored an unapproved revision](decisions-asked-too-early.md)
+- [A deep module was refused on another instruction set](deep-module-was-refused-on-another-cpu.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
 - [A device that drops the unfetched keys of other links supplied hardly any key](device-drops-keys-of-other-links.md)
 - [A device that drops unfetched keys gave no round](device-drops-unfetched-keys.md)
@@ -131,7 +132,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An extended job exceeded a hospital's epsilon](extended-job-exceeded-hospital-epsilon.md)
 - [Subgroups that an extension added had no results](extension-had-no-subgroups.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
-- [A failed disk beside a returning coordinator stopped the rounds (open in part)](failed-disk-beside-an-excluded-replica.md)
+- [A failed disk beside a returning coordinator stopped the rounds](failed-disk-beside-an-excluded-replica.md)
 - [A holder that failed after the list lost every round](failed-holder-loses-every-round.md)
 - [A job that the leader had paused for an error left the status healthy](failed-job-leaves-status-healthy.md)
 - [A failed start of a large job left the disks "full"](failed-large-start-left-disks-full.md)
@@ -145,6 +146,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [A finished job without a reachable model was listed as running](finished-job-without-a-model-was-running.md)
+- [A site counted as unreachable after the first break of its session](first-break-of-a-session-was-miscounted.md)
 - [Just after a start, a job that fits a trunk was refused](first-rate-refused-a-job-on-a-trunk.md)
 - [The status named a shortage while the devices' links were starting](first-rates-named-a-shortage.md)
 - [At a hospital, `client_fn` ran before the fork](flower-client-created-before-the-fork.md)
@@ -162,6 +164,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The sentinel stayed in a Flower client that then trained or predicted](flower-sentinel-in-copies.md)
 - [A Flower client saved the sentinel as its variance](flower-sentinel-saved.md)
 - [Two Flower servers gave a hospital other values than under Flower](flower-server-values-differed.md)
+- [A value that a Flower server draws without a seed differs between hospitals](flower-servers-unseeded-value-differs.md)
 - [Variances were missed in a model that `get_parameters` builds and copies](flower-temporary-model.md)
 - [Variances that an earlier release had missed stayed negative](flower-unmarked-variances.md)
 - [Three kinds of Flower client had no variance traced](flower-untraced-variances.md)
@@ -222,6 +225,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A job update at a new leader removed a saved round from the model](job-change-undoes-inherited-round.md)
 - [One job's error crashed every leader in turn](job-error-crashes-every-leader.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [`job list` hid that a job's model was unreadable](job-list-hid-an-unreadable-model.md)
 - [Long round IDs shifted the columns of the job list](job-list-misaligned-after-recovery.md)
 - [After a job's update, 0.5.0 could not read a hospital's ledger](job-update-made-ledger-unreadable.md)
 - [A job without a model stayed current at the sites](job-without-model-stays-current-at-sites.md)
@@ -241,9 +245,11 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A key server that had forgotten its draws let two uploads count under one plan](key-server-forgot-its-draws.md)
 - [A job's key share was wrong for minutes](key-share-lags.md)
+- [A killed process left a directory unsynced](killed-process-left-a-directory-unsynced.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
 - [`--label` inverted a class](label-option-inverted-a-class.md)
 - [A follower that lagged during a job update could never load that job](lagging-follower-never-loads-job.md)
+- [A lagging follower waited for the leader's hung reads](lagging-follower-waited-for-the-leaders-reads.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [Smaller jobs kept a large one from the memory of their hubs](large-job-starved-of-hub-memory.md)
 - [Large logits gave too low an AUC](large-logits-tied.md)
@@ -253,6 +259,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A late participant list failed the test of mixed releases](late-list-failed-the-upgrade-tests.md)
 - [An old bundle that returned late had no budget to count for a lost job](late-old-bundle-had-no-budget-to-count.md)
 - [A site stored its last model version after 60 s instead of 10](late-site-model.md)
+- [A change of leader loses a round that lacks only witnesses (open)](leader-change-loses-a-round-without-witnesses.md)
 - [A leader without a model ignored the hospitals' log entries](leader-without-model-ignored-hospitals.md)
 - [0000001A and 1a had a lifetime budget each](leading-zeros-gave-second-budget.md)
 - [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
@@ -291,6 +298,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A moved plug-in directory stopped a running job](moved-plugin-stopped-its-job.md)
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
 - [Rounds resumed a minute after a needed hub's disk had recovered](needed-hub-stays-suspended.md)
+- [A needed site with a very slow disk stalls the rounds](needed-slow-disk-stalls-rounds.md)
 - [A table with "no pneumonia" gave a job only its cases](negated-finding-lost-its-negatives.md)
 - [`pneumonia; ruled out` was a positive](negation-as-list-item.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
@@ -302,7 +310,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A new leader forgot that the wait after an enrolment was ended](new-leader-forgot-an-accepted-enrolment.md)
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
-- [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
+- [After a removal, a new site refuses the running job](newcomer-refused-the-running-job.md)
 - [No job could start once every model of the last one was lost](no-job-after-a-lost-model.md)
 - [Under strong noise, the sensitive threshold flagged every image](noise-margin-flagged-every-image.md)
 - [Noise alone removed a label's calibration](noise-removed-a-calibration.md)
@@ -365,6 +373,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
 - [A job that 0.2.0 had pruned lost its name and ID](pruned-job-lost-its-name.md)
 - [The check for new pseudonyms missed DICOM headers and damaged imports](pseudonym-check-had-two-gaps.md)
+- [A public layout is negative for a label that it never names](public-layout-rules-out-unknown-label.md)
 - [The advised `member publish` did not publish a removal](publish-from-an-outdated-bundle.md)
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
 - [Queued jobs stayed queued beside free slots](queue-start-read-all-queued-models.md)
@@ -445,6 +454,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
 - [`site sent` presented a restored record as complete](restored-record-looked-complete.md)
+- [A restored site took an earlier job's cohort as proven](restored-site-took-cohort-as-proven.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [A holder that was resumed without its disk repeated a grant](resumed-holder-repeated-a-grant.md)
 - [A hospital that was resumed with its disk repeated a buffered pad](resumed-hospital-repeated-a-buffered-pad.md)
@@ -527,7 +537,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
-- [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
+- [A spoiled centering round lowers the whole job's AUC](spoiled-centering-round.md)
 - [`="0012"` and `'0012` had a lifetime budget each](spreadsheet-syntax-gave-second-budget.md)
 - [After a sigmoid or tanh, the sensitive threshold flagged every image](squashed-scores-flagged-everything.md)
 - [An edited plug-in ran its cached bytecode](stale-plugin-bytecode.md)
@@ -540,6 +550,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The import ignored what a file said about sex, age and view](stated-sex-age-and-view-ignored.md)
 - [After a restart, a waiting job gave up on a statistic that was about to be saved](statistic-of-an-unloaded-job.md)
 - [`statistics.json` named another job than the one that had released the statistic](statistic-record-named-a-concurrent-job.md)
+- [The status did not name the hospitals that a save awaited](status-named-no-missing-witness.md)
 - [The status said that working links generate no key](status-repeated-an-old-shortage.md)
 - [Each status began a slow read of the log anew](status-restarted-a-slow-read-forever.md)
 - [Hospitals logged an error at each `job stop`](stopped-job-logged-as-an-error.md)
@@ -563,11 +574,13 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A busy trunk was named for hospitals whose links were dead](trunk-was-named-for-dead-links.md)
 - [Two federations each spent a site's lifetime budget, and ended each other's jobs](two-federations-exceeded-lifetime-budget.md)
 - [On devices, two jobs that each fit a trunk saved no round](two-jobs-on-a-trunk-saved-no-round.md)
+- [Two test harnesses failed under load](two-test-harnesses-failed-under-load.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
 - [A `fit` that returned its input spent the whole budget](unchanged-parameters-spent-the-budget.md)
 - [`job update` refused to sign or convert an unchanged job](unchanged-update-refused.md)
 - [Findings that are no label became negatives](unconfirmed-negatives.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
+- [The status blamed the links for a key server's unencrypted replies](unencrypted-replies-blamed-the-links.md)
 - [The two ends of a link expired its key at different times](unequal-key-ages.md)
 - [One run on the X-rays had an AUC of 0.889](unexplained-low-auc.md)
 - [Hospitals that had missed the last rounds verified an old log](uninvolved-hospitals-verified-old-log.md)
