@@ -13,13 +13,13 @@ from padsum.datasets.dataset import ATTRIBUTE_NAMES, DataError, load_dataset
 from padsum.datasets.importer import check_source
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.patient_hashes import PatientSecret
+from padsum.datasets.patient_traits import are_traits_unrelated
 from padsum.datasets.source import SourceOptions
 from padsum.datasets.splits import hash_patient_id
 from padsum.errors import ConfigError
 from padsum.operations.patient_secret import SECRET_FILE_NAME
 from tests.support.cluster import run_padsum
 from tests.support.images import encode_dicom
-from tests.support.known_issues import KnownIssueError
 from tests.support.patients import BACKBONE, collect_hashes, create_bundle, import_patients, write_export
 
 
@@ -235,7 +235,6 @@ def test_shuffled_pseudonyms_of_new_embeddings_are_refused_and_corrected_labels_
     import_embeddings("embeddings:second", np.arange(400), labels)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only findings and sex are compared")
 def test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages(tmp_path, bundle):
     def import_embeddings(name, patient_ids):
         arrays = {"embeddings": generator.normal(size=(400, 8)), "labels": np.zeros((400, 1), int), "ages": ages}
@@ -248,12 +247,42 @@ def test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages(
     import_embeddings("embeddings:second", np.arange(400))
     splits = load_dataset(tmp_path / "dataset").splits.values()
     assert {age for split in splits for age in split.attributes[:, ATTRIBUTE_NAMES.index("age")]} == set(ages)
-    try:
+    with pytest.raises(DataError, match="may not be stable"):
         import_embeddings("embeddings:third", generator.permutation(400))
-    except DataError as error:
-        assert "may not be stable" in str(error)
-    else:
-        raise KnownIssueError("the shuffled IDs were imported")
+
+
+AGE_CHANGES = {
+    "all older": lambda ages, generator: ages + 15,
+    "later images": lambda ages, generator: ages + generator.integers(0, 16, len(ages)),
+    "decades": lambda ages, generator: ages // 10 * 10,
+    "two groups": lambda ages, generator: np.where(ages < 65, 18, 65),
+    "constant": lambda ages, generator: np.full_like(ages, 50),
+    "missing": lambda ages, generator: np.full_like(ages, -1),
+    "placeholders": lambda ages, generator: np.where(
+        generator.random(len(ages)) < 0.8, generator.choice([-1, 0, 90], len(ages)), ages
+    ),
+    "corrections": lambda ages, generator: np.where(generator.random(len(ages)) < 0.1, ages[::-1], ages),
+}
+
+
+@pytest.mark.parametrize("change", AGE_CHANGES)
+@pytest.mark.parametrize("age_range", [(0, 3), (0, 18), (50, 52), (50, 70), (18, 90)])
+def test_changed_ages_of_the_same_patients_are_not_unrelated(change, age_range):
+    generator = np.random.default_rng(0)
+    for patient_count in (1, 5, 20, 50, 400) * 20:
+        hashes, ages = np.arange(patient_count, dtype=np.uint64), generator.integers(*age_range, patient_count)
+        changed_ages = np.minimum(AGE_CHANGES[change](ages, generator), 90)
+        old, new = ({"age": values.astype(np.int8)} for values in (ages, changed_ages))
+        assert not are_traits_unrelated(hashes, old, hashes, new)
+        assert not are_traits_unrelated(hashes, new, hashes, old)
+
+
+def test_unrelated_ages_do_not_decide_if_the_sexes_agree():
+    generator, hashes = np.random.default_rng(0), np.arange(400, dtype=np.uint64)
+    old, new = ({"age": generator.integers(18, 90, 400, np.int8)} for _ in range(2))
+    sexes = {"sex": generator.integers(0, 2, 400, np.int8)}
+    assert are_traits_unrelated(hashes, old, hashes, new)
+    assert not are_traits_unrelated(hashes, old | sexes, hashes, new | sexes)
 
 
 @pytest.mark.parametrize("prevalences", [(0.02, 0.2), (0.3, 0.05)])

@@ -194,6 +194,6 @@ def check_stable_ids(
         raise DataError(
             f"nothing was imported, because the patient IDs may not be stable: the images of {directory} with "
             f"backbone={earlier.backbone!r} cannot be compared with these, and the same IDs have other findings or "
-            "another sex there; export the same IDs, import with the earlier backbone first, or omit "
+            "another sex or age there; export the same IDs, import with the earlier backbone first, or omit "
             "--stable-patient-ids"
         )
