@@ -28,7 +28,9 @@ Let both imports be embeddings of different backbones, with one row per patient,
 With another, which permutes the first one's outputs among these patients, the same bytes have shuffled IDs. The program sees only the backbone's name, so that case is a limit.
 
 The caveat is wider. The data set also stores ages, which `collect_traits` omits. With 400 patients of one class and ages from 18 to 89, shuffled IDs were imported:
-`test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages`. The number of images per patient is unused too.
+`test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages`. The number of images per patient is unused too. [Ages are now compared](../bugs/shuffled-ids-passed-despite-ages.md).
+
+A second independent reading found the proof valid for detection only. To require a confirmation would be safe in both cases, and the import already refuses the equally ambiguous case without common IDs. That was not built.
 
 ## A lost change to a queued job
 
@@ -39,6 +41,8 @@ A wait for all hospitals would still miss an empty S. So the start is a limit, a
 The histories differ once S returns, but the job goes on at the other hospitals. `has_lost_change` looks only at queued jobs, and a hospital reports `offered_revisions` only for a job without logged costs, so a fix must change both.
 `test_started_job_ends_if_returning_hospitals_report_its_lost_change` shows the leader's part, with reports from 10 of 30 hospitals.
 From reading, the bundle that has made a lost update knows it too, but `recover` uses that record only for the commands that it prints.
+
+A second independent reading found the proof valid only if another bundle recovers. If the bundle that has made the update recovers, the histories differ before the start, so that start is [a known issue](../bugs/started-job-ignores-its-lost-change.md) too.
 
 ## The handover
 
