@@ -164,6 +164,18 @@ class ConditionNotifier:
                 future.set_exception(error)
 
 
+async def run_drain(drain: Callable[[], Awaitable[None]]) -> None:
+    """Await `drain` for up to MAX_DRAIN_S. The timeout of a daemon's cleanup starts only after it."""
+    schedule_exit = exit_scheduler.get()
+    schedule_exit(MAX_DRAIN_S)
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_DRAIN_S):
+                await drain()
+    finally:
+        schedule_exit(0.0)
+
+
 async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[[], Awaitable[None]]) -> None:
     """Run `serve`. A cancellation lets it go on during `drain`, for up to MAX_DRAIN_S, and a second one ends both."""
     async with asyncio.TaskGroup() as tasks:
@@ -173,12 +185,5 @@ async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[
         except asyncio.CancelledError:
             # The group also cancels this task when `server` fails.
             if not server.done():
-                schedule_exit = exit_scheduler.get()
-                schedule_exit(MAX_DRAIN_S)
-                try:
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(MAX_DRAIN_S):
-                            await drain()
-                finally:
-                    schedule_exit(0.0)
+                await run_drain(drain)
             raise

@@ -15,6 +15,7 @@ from padsum.key_server.membership import Membership
 from padsum.key_server.service import KeyService
 from padsum.protocol.key_messages import KeyProblemCause
 from padsum.storage import lock_directory, path_exists
+from padsum.tasks import run_drain
 from padsum.transport.http import serve_application
 from padsum.transport.pem import describe_expiry, read_certificate
 from padsum.transport.tls import create_server_context
@@ -77,7 +78,7 @@ async def run_key_server(
                     service.copies.void_overdue(service.links.clock())
                     service.plan_draws.remove_expired(service.links.clock())
             except asyncio.CancelledError:
-                await service.drain.wait_until_unused(service.links.clock)
+                await run_drain(partial(service.drain.wait_until_unused, service.links.clock))
                 # No write may outlast the directory lock.
                 await membership.writer.wait_for_writes()
                 raise
