@@ -12,7 +12,10 @@ from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
 from tests.simulation.read_faults import READ_FAULT_KINDS, ReadFaults
 from tests.simulation.test_handover import run_until_saved
+from tests.simulation.test_old_disks import find_leader
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.simulation.test_witness_quorum import ScenarioEndedError, create_disks, enrol_hospital
+from tests.support.known_issues import KnownIssueError, mark_known_issue
 from tests.support.planting import plant_wrappers
 
 SEED_COUNT = 5
@@ -159,7 +162,35 @@ def test_rounds_do_not_wait_for_the_reads_of_one_disk(disturb, is_hung):
 
 
 @pytest.mark.parametrize("is_hung", [True, False], ids=["hung", "failing"])
-def test_lagging_follower_gets_recent_blobs_although_the_reads_of_the_leader_fail(is_hung):
+@pytest.mark.parametrize("absent_count", [0, 4])
+def test_enrolment_does_not_wait_for_the_reads_of_the_leader(absent_count, is_hung, monkeypatch):
+    """The roster of the last round is several batches back. With absent hospitals, it still has to delay the rounds."""
+
+    def run_faults(disks):
+        simulation, leader = disks.simulation, find_leader(disks.simulation)
+        saved_rounds = simulation.checker.saved_rounds
+        enrol_hospital(simulation)
+        run_until_saved(simulation, 3)
+        absent = simulation.hospitals[:absent_count]
+        for machine in absent:
+            machine.stop()
+        disks.wait(15)
+        simulation.faults.add_read_fault(leader, FAULT_DURATION_S, is_hung=is_hung)
+        enrol_hospital(simulation)
+        if absent:
+            expected = "before the enrolment of hospital-13"
+            run_until(simulation, lambda: expected in (leader.term.leader.storage_problem or ""), RESUMPTION_TIMEOUT_S)
+        else:
+            expected_count = len(saved_rounds) + 3
+            run_until(simulation, lambda: len(saved_rounds) >= expected_count, RESUMPTION_TIMEOUT_S)
+        raise ScenarioEndedError
+
+    monkeypatch.setattr("padsum.replication.reading.READ_BATCH_COUNT", 4)
+    with pytest.raises(ScenarioEndedError):
+        create_disks(12).run(run_faults)
+
+
+def run_with_lagging_follower(is_hung):
     """The other follower has stopped, so the next commit needs the lagging one."""
 
     def run_faults(simulation):
@@ -174,6 +205,18 @@ def test_lagging_follower_gets_recent_blobs_although_the_reads_of_the_leader_fai
         lagging.disk.latency_s = latency_s
         simulation.faults._repair_after(FAULT_DURATION_S, other.start)
         expected_count = len(saved_rounds) + 3
-        run_until(simulation, lambda: len(saved_rounds) >= expected_count, RESUMPTION_TIMEOUT_S)
+        with mark_known_issue():
+            run_until(simulation, lambda: len(saved_rounds) >= expected_count, RESUMPTION_TIMEOUT_S)
 
     create_simulations("striped", 1)[0].run(run_faults)
+
+
+@pytest.mark.parametrize("is_hung", [True, False], ids=["hung", "failing"])
+def test_lagging_follower_gets_recent_blobs_although_the_reads_of_the_leader_fail(is_hung):
+    run_with_lagging_follower(is_hung)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="no readable disk has the blobs")
+def test_lagging_follower_gets_blobs_that_exceed_the_memory_limit_although_the_reads_of_the_leader_fail(monkeypatch):
+    monkeypatch.setattr("padsum.replication.blobs.MAX_RECENT_BLOB_BYTES", 0)
+    run_with_lagging_follower(is_hung=False)

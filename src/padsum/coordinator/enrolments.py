@@ -76,10 +76,14 @@ class EnrolmentCheck:
                     roster_index = record.entry.index
             if round_index:
                 break
+        signed_roster = state.signed_roster
         if roster_index:
-            index = round_index or roster_index
-            state = (await self._store.run_read(lambda: self._store.segments.read_state(index))).state
-        return 0 if state.signed_roster is None else state.signed_roster.roster.next_hospital_id
+            signed_roster = await self._reader.read_state_field(
+                round_index or roster_index,
+                lambda earlier: earlier.signed_roster,
+                lambda entry: entry.body.signed_roster if isinstance(entry.body, RosterChanged) else None,
+            )
+        return 0 if signed_roster is None else signed_roster.roster.next_hospital_id
 
 
 def _may_have_new_member(state: LogState) -> bool:

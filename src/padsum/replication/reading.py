@@ -12,7 +12,7 @@ from padsum.replication.errors import BlobUnavailableError, DiskReadError, DiskS
 from padsum.replication.messages import FetchBlob
 from padsum.replication.peers import Peer, PeerSet
 from padsum.replication.records import EntryT, LogRecord, StateT
-from padsum.replication.store import ReplicaStore
+from padsum.replication.store import READ_BATCH_COUNT, ReplicaStore
 from padsum.replication.transfer import fetch_records
 
 # Another replica is asked after this share of the failure timeout, which grows with the load and the size of the blobs.
@@ -38,6 +38,30 @@ class HedgedReader(Generic[EntryT, StateT]):
             partial(store.read_records, indexes.start, len(indexes)),
             lambda peer: fetch_records(peer, indexes.start, len(indexes), store.log_format.entry_type, committed),
         )
+
+    async def read_state_field(
+        self, index: int, get_from_state: Callable[[StateT], Result], get_from_entry: Callable[[EntryT], Result | None]
+    ) -> Result:
+        """Return a field of the state after the committed entry `index`.
+
+        No hash covers a peer's states, so its entries are searched for the last one that sets the field.
+        `get_from_entry` returns None for all others.
+        """
+        store, committed = self._store, self._store.snapshots[0].position
+
+        async def read_own() -> Result:
+            return get_from_state((await store.run_read(partial(store.segments.read_state, index))).state)
+
+        async def search_peer(peer: Peer) -> Result:
+            for end_index in range(index + 1, 1, -READ_BATCH_COUNT):
+                start = max(end_index - READ_BATCH_COUNT, 1)
+                records = await fetch_records(peer, start, end_index - start, store.log_format.entry_type, committed)
+                for record in reversed(records):
+                    if (value := get_from_entry(record.entry)) is not None:
+                        return value
+            return get_from_state(store.log_format.initial_state)
+
+        return await self._read_first(read_own, search_peer)
 
     async def has_entry(self, index: int, entry_hash: bytes) -> bool:
         """Unconfirmed entries count too. The store has them in memory."""
