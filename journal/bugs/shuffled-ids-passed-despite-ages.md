@@ -24,5 +24,6 @@ Of 500 shuffles, these were detected:
 
 **What remains.** Small or narrow cohorts are not checked, since corrections or images from other years give the same disagreements there. The number of images per patient is still unused.
 A site with one class and no sex that replaces wholly wrong ages while it changes the backbone is refused, until it imports with the earlier backbone.
+[An independent check](../decisions/check-of-age-comparison.md) found that a minority of such ages suffices. Both are known issues.
 
 **Test.** `test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages` and `test_changed_ages_of_the_same_patients_are_not_unrelated` in `tests/datasets/test_patient_hashes.py`.

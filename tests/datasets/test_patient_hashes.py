@@ -20,6 +20,7 @@ from padsum.errors import ConfigError
 from padsum.operations.patient_secret import SECRET_FILE_NAME
 from tests.support.cluster import run_padsum
 from tests.support.images import encode_dicom
+from tests.support.known_issues import KnownIssueError
 from tests.support.patients import BACKBONE, collect_hashes, create_bundle, import_patients, write_export
 
 
@@ -249,6 +250,39 @@ def test_shuffled_pseudonyms_at_a_site_with_one_class_are_refused_by_their_ages(
     assert {age for split in splits for age in split.attributes[:, ATTRIBUTE_NAMES.index("age")]} == set(ages)
     with pytest.raises(DataError, match="may not be stable"):
         import_embeddings("embeddings:third", generator.permutation(400))
+
+
+def import_one_class(directory, bundle, backbone, patient_ids, ages):
+    """Import one embedding per patient, without a finding or a sex. Another `backbone` gives other embeddings."""
+    embeddings = np.random.default_rng(list(backbone.encode())).normal(size=(len(ages), 8))
+    labels = np.zeros((len(ages), 1), int)
+    np.savez(directory / "mass.npz", embeddings=embeddings, labels=labels, patient_ids=patient_ids, ages=ages)
+    api.import_data(directory / "mass.npz", directory / "dataset", backbone=backbone, stable_patient_ids=bundle)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an import that no trait can verify is accepted")
+@pytest.mark.parametrize(("patient_count", "age_range"), [(20, (18, 90)), (400, (50, 70))])
+def test_shuffled_pseudonyms_of_a_small_or_narrow_cohort_are_refused(tmp_path, bundle, patient_count, age_range):
+    generator = np.random.default_rng(0)
+    ages = generator.integers(*age_range, patient_count)
+    import_one_class(tmp_path, bundle, "embeddings:first", np.arange(patient_count), ages)
+    try:
+        import_one_class(tmp_path, bundle, "embeddings:second", generator.permutation(patient_count), ages)
+    except DataError as error:
+        assert "may not be stable" in str(error)
+    else:
+        raise KnownIssueError("the shuffled IDs were imported")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a minority's changed ages move the cohort's median")
+def test_same_pseudonyms_are_imported_after_a_correction_of_placeholder_ages(tmp_path, bundle):
+    ages = np.random.default_rng(0).integers(18, 90, 400)
+    import_one_class(tmp_path, bundle, "embeddings:first", np.arange(400), np.where(np.arange(400) < 120, 1, ages))
+    try:
+        import_one_class(tmp_path, bundle, "embeddings:second", np.arange(400), ages)
+    except DataError as error:
+        assert "another sex or age" in str(error)
+        raise KnownIssueError("the same IDs were refused") from error
 
 
 AGE_CHANGES = {
