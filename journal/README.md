@@ -140,7 +140,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [repeated-statistic](decisions/repeated-statistic.md) | A lost feature statistic comes from the sites' models, or from the same sum |
 | | [shared-data-sets](decisions/shared-data-sets.md) | Several ledgers in one data set |
 | | [unlisted-findings](decisions/unlisted-findings.md) | Comparing the meaning of labels without reading records |
-| | [check-of-archived-costs-and-round-ids](decisions/check-of-archived-costs-and-round-ids.md), [check-of-budgets](decisions/check-of-budgets.md), [check-of-calibration-flower-and-import-fixes](decisions/check-of-calibration-flower-and-import-fixes.md), [check-of-clients-and-connectors](decisions/check-of-clients-and-connectors.md), [check-of-closed-round-witnesses](decisions/check-of-closed-round-witnesses.md), [check-of-core-under-upgrade](decisions/check-of-core-under-upgrade.md), [check-of-dashboard-access-and-operators-commands](decisions/check-of-dashboard-access-and-operators-commands.md), [check-of-denials-and-repeated-studies](decisions/check-of-denials-and-repeated-studies.md), [check-of-earlier-examples](decisions/check-of-earlier-examples.md), [check-of-figures-and-continuations](decisions/check-of-figures-and-continuations.md), [check-of-four-caveats](decisions/check-of-four-caveats.md), [check-of-further-findings](decisions/check-of-further-findings.md), [check-of-gaps-cohorts-and-auprcs](decisions/check-of-gaps-cohorts-and-auprcs.md), [check-of-grants-and-nonces](decisions/check-of-grants-and-nonces.md), [check-of-harness-and-simulation-tests](decisions/check-of-harness-and-simulation-tests.md), [check-of-imports-and-counts](decisions/check-of-imports-and-counts.md), [check-of-job-log](decisions/check-of-job-log.md), [check-of-key-replies-and-staging](decisions/check-of-key-replies-and-staging.md), [check-of-later-planner-fixes](decisions/check-of-later-planner-fixes.md), [check-of-models-and-figures](decisions/check-of-models-and-figures.md), [check-of-moves-and-upgrades](decisions/check-of-moves-and-upgrades.md), [check-of-negatives-and-new-patients](decisions/check-of-negatives-and-new-patients.md), [check-of-patient-ids-and-splits](decisions/check-of-patient-ids-and-splits.md), [check-of-planner-fixes](decisions/check-of-planner-fixes.md), [check-of-power-failures-and-histories](decisions/check-of-power-failures-and-histories.md), [check-of-recovery](decisions/check-of-recovery.md), [check-of-repeats-and-consent](decisions/check-of-repeats-and-consent.md), [check-of-replication-fixes](decisions/check-of-replication-fixes.md), [check-of-replication](decisions/check-of-replication.md), [check-of-reply-encryption](decisions/check-of-reply-encryption.md), [check-of-revoked-tokens-and-repeated-starts](decisions/check-of-revoked-tokens-and-repeated-starts.md), [check-of-schedules-and-squashed-scores](decisions/check-of-schedules-and-squashed-scores.md), [check-of-sent-records-and-trunks](decisions/check-of-sent-records-and-trunks.md), [check-of-short-rows-and-pinned-sources](decisions/check-of-short-rows-and-pinned-sources.md), [check-of-site-and-enrolment-fixes](decisions/check-of-site-and-enrolment-fixes.md), [check-of-site-decisions](decisions/check-of-site-decisions.md), [check-of-site-settings-and-imports](decisions/check-of-site-settings-and-imports.md), [check-of-sixteen-earlier-fixes](decisions/check-of-sixteen-earlier-fixes.md), [check-of-slow-disks-and-clients](decisions/check-of-slow-disks-and-clients.md), [check-of-snapshots-and-links](decisions/check-of-snapshots-and-links.md), [check-of-stalls](decisions/check-of-stalls.md), [check-of-strict-tests-and-key-replies](decisions/check-of-strict-tests-and-key-replies.md), [check-of-study-calls-and-classes](decisions/check-of-study-calls-and-classes.md), [check-of-the-added-fields](decisions/check-of-the-added-fields.md), [check-of-the-copies-added-file](decisions/check-of-the-copies-added-file.md), [check-of-the-holders-counter](decisions/check-of-the-holders-counter.md), [check-of-the-save-quorum](decisions/check-of-the-save-quorum.md), [check-of-the-synthetic-run](decisions/check-of-the-synthetic-run.md), [check-of-the-upgrade-and-dashboard](decisions/check-of-the-upgrade-and-dashboard.md), [check-of-the-witness-limits](decisions/check-of-the-witness-limits.md), [check-of-tokens-and-joins](decisions/check-of-tokens-and-joins.md), [check-of-trunk-turns-and-locks](decisions/check-of-trunk-turns-and-locks.md), [check-of-upgrade-and-audit-log](decisions/check-of-upgrade-and-audit-log.md) | Checks of the fixes and of changed tests, by models that did not write them |
+| | [check-of-age-comparison](decisions/check-of-age-comparison.md), [check-of-archived-costs-and-round-ids](decisions/check-of-archived-costs-and-round-ids.md), [check-of-budgets](decisions/check-of-budgets.md), [check-of-calibration-flower-and-import-fixes](decisions/check-of-calibration-flower-and-import-fixes.md), [check-of-clients-and-connectors](decisions/check-of-clients-and-connectors.md), [check-of-closed-round-witnesses](decisions/check-of-closed-round-witnesses.md), [check-of-core-under-upgrade](decisions/check-of-core-under-upgrade.md), [check-of-dashboard-access-and-operators-commands](decisions/check-of-dashboard-access-and-operators-commands.md), [check-of-denials-and-repeated-studies](decisions/check-of-denials-and-repeated-studies.md), [check-of-earlier-examples](decisions/check-of-earlier-examples.md), [check-of-figures-and-continuations](decisions/check-of-figures-and-continuations.md), [check-of-five-triggers](decisions/check-of-five-triggers.md), [check-of-four-caveats](decisions/check-of-four-caveats.md), [check-of-further-findings](decisions/check-of-further-findings.md), [check-of-gaps-cohorts-and-auprcs](decisions/check-of-gaps-cohorts-and-auprcs.md), [check-of-grants-and-nonces](decisions/check-of-grants-and-nonces.md), [check-of-harness-and-simulation-tests](decisions/check-of-harness-and-simulation-tests.md), [check-of-imports-and-counts](decisions/check-of-imports-and-counts.md), [check-of-job-log](decisions/check-of-job-log.md), [check-of-key-replies-and-staging](decisions/check-of-key-replies-and-staging.md), [check-of-later-planner-fixes](decisions/check-of-later-planner-fixes.md), [check-of-models-and-figures](decisions/check-of-models-and-figures.md), [check-of-moves-and-upgrades](decisions/check-of-moves-and-upgrades.md), [check-of-negatives-and-new-patients](decisions/check-of-negatives-and-new-patients.md), [check-of-patient-ids-and-splits](decisions/check-of-patient-ids-and-splits.md), [check-of-planner-fixes](decisions/check-of-planner-fixes.md), [check-of-power-failures-and-histories](decisions/check-of-power-failures-and-histories.md), [check-of-recovery](decisions/check-of-recovery.md), [check-of-repeats-and-consent](decisions/check-of-repeats-and-consent.md), [check-of-replication-fixes](decisions/check-of-replication-fixes.md), [check-of-replication](decisions/check-of-replication.md), [check-of-reply-encryption](decisions/check-of-reply-encryption.md), [check-of-revoked-tokens-and-repeated-starts](decisions/check-of-revoked-tokens-and-repeated-starts.md), [check-of-schedules-and-squashed-scores](decisions/check-of-schedules-and-squashed-scores.md), [check-of-sent-records-and-trunks](decisions/check-of-sent-records-and-trunks.md), [check-of-short-rows-and-pinned-sources](decisions/check-of-short-rows-and-pinned-sources.md), [check-of-site-and-enrolment-fixes](decisions/check-of-site-and-enrolment-fixes.md), [check-of-site-decisions](decisions/check-of-site-decisions.md), [check-of-site-settings-and-imports](decisions/check-of-site-settings-and-imports.md), [check-of-sixteen-earlier-fixes](decisions/check-of-sixteen-earlier-fixes.md), [check-of-slow-disks-and-clients](decisions/check-of-slow-disks-and-clients.md), [check-of-snapshots-and-links](decisions/check-of-snapshots-and-links.md), [check-of-stalls](decisions/check-of-stalls.md), [check-of-strict-tests-and-key-replies](decisions/check-of-strict-tests-and-key-replies.md), [check-of-study-calls-and-classes](decisions/check-of-study-calls-and-classes.md), [check-of-the-added-fields](decisions/check-of-the-added-fields.md), [check-of-the-copies-added-file](decisions/check-of-the-copies-added-file.md), [check-of-the-final-histories](decisions/check-of-the-final-histories.md), [check-of-the-holders-counter](decisions/check-of-the-holders-counter.md), [check-of-the-save-quorum](decisions/check-of-the-save-quorum.md), [check-of-the-synthetic-run](decisions/check-of-the-synthetic-run.md), [check-of-the-upgrade-and-dashboard](decisions/check-of-the-upgrade-and-dashboard.md), [check-of-the-witness-limits](decisions/check-of-the-witness-limits.md), [check-of-tokens-and-joins](decisions/check-of-tokens-and-joins.md), [check-of-trunk-turns-and-locks](decisions/check-of-trunk-turns-and-locks.md), [check-of-upgrade-and-audit-log](decisions/check-of-upgrade-and-audit-log.md) | Checks of the fixes and of changed tests, by models that did not write them |
 
 ## Switches that are off by default
 

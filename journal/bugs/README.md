@@ -115,6 +115,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A lack of memory in the encoder crashed the process](encoder-crashes-without-memory.md)
 - [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
 - [One enrolment let an old log pass](enrolment-let-old-log-pass.md)
+- [The first round after an enrolment waited for the leader's reads](enrolment-waited-for-the-leaders-reads.md)
 - [One wrong byte in the only newest log cost all later rounds](entries-behind-a-damaged-frame.md)
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [etcd's certificate hid that its coordinator's was expiring](etcd-certificate-hid-an-expiry.md)
@@ -243,6 +244,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A damaged JPEG file lost its XMP orientation](jpeg-xmp-orientation-lost.md)
 - [Before the commit, a slow key server tripled a round's time](key-calls-before-the-commit-took-two-round-trips.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
+- [The exit timer cut a key server's drain at 8 s](key-server-drain-cut-by-the-exit-timer.md)
 - [A key server that had forgotten its draws let two uploads count under one plan](key-server-forgot-its-draws.md)
 - [A job's key share was wrong for minutes](key-share-lags.md)
 - [A killed process left a directory unsynced](killed-process-left-a-directory-unsynced.md)
@@ -339,6 +341,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
 - [Ordinary Flower apps could not start](ordinary-flower-apps-failed.md)
 - [Ordinary writes ended a Flower server's synthetic run](ordinary-writes-ended-the-synthetic-run.md)
+- [A fork does not know where an import's seed came from](origin-of-an-imports-seed-is-unknown.md)
 - [A module with an `orthogonal` layer trained, but had no ONNX export](orthogonal-layer-export.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [PadChest's own table was refused](padchest-table-refused.md)
@@ -507,6 +510,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [The check of short rows refused ordinary tables, and a class `non_...` hid an inversion](short-row-check-refused-ordinary-tables.md)
 - [A row without one of its cells shifted the later values](short-row-shifted-its-values.md)
 - [A shrinking trusted files that no one had read](shrinking-trusted-unread-files.md)
+- [Shuffled patient IDs passed although the ages showed them](shuffled-ids-passed-despite-ages.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
 - [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
 - [A simulated cohort's plug-ins had other hospital IDs](simulated-cohort-had-other-ids.md)
@@ -547,6 +551,7 @@ The project's [README](../../README.md#known-issues) lists the bugs that are ope
 - [A stalled audit log lost its events without a trace](stalled-audit-log-lost-events-silently.md)
 - [A stalled holder in a plan with the fewest holders stopped a job](stalled-holder-of-smallest-plan.md)
 - [A daemon that started during a site command exited](start-during-a-site-command.md)
+- [A started job ignores a change that a recovery has lost](started-job-ignores-its-lost-change.md)
 - [The import ignored what a file said about sex, age and view](stated-sex-age-and-view-ignored.md)
 - [After a restart, a waiting job gave up on a statistic that was about to be saved](statistic-of-an-unloaded-job.md)
 - [`statistics.json` named another job than the one that had released the statistic](statistic-record-named-a-concurrent-job.md)
