@@ -6,4 +6,4 @@ command took that job for the current one.
 
 Such a site now follows the job's description and only stores no further model. `export` still defaults to the last model that it has. This costs nothing.
 A stopped daemon cannot know the current job: `site refuse` then refuses the last one that the site has seen, and prints its name and ID.
-Test: `test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining`.
+Test: `test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining_and_approving`.

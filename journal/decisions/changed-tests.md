@@ -402,3 +402,9 @@ A model that had written none of them read the lines that the tests have lost or
 | e898b8f3: `test_plugin_failures.py` sets `max_active_rounds = 1` | Old test depended on a race: on two cores a second round was active at the detection, and a pause lets it finish, as the manual now states. Same assertions, still with exactly one round per pause. **Narrower:** no test covers this pause with the default of 3 active rounds, where up to 2 more rounds spend budget. Read, not run |
 | 57f1d0d8: `test_devices.py` passes the initial parameters to `sum_features`, instead of perturbed ones | Old test wrong since a6ea79a7. **The refusal hides no bug:** centering needs `round_count == 0`, so a repeat has the signed parameters too; a warm start with an encoder has no centering round; and `job start` without a model file recomputes the fingerprint. Same tolerance. **Slightly narrower:** it would now pass if `sum_features` ignored `parameters` on the device. Gradients and logits still use perturbed ones. Read, not run |
 | "Scale a Flower test's training_s with the cores that its hospitals share": `training_s` is 5 from 16 cores on, and 40 on two | Old test wrong: it timed 11 imports of Flower on shared cores. **Hides no product bug:** the manual states that `training_s` includes the import, that the job pauses if most hospitals exceed it, and to raise it. `test_plugin_failures.py` still tests that pause. Same assertions, and the same limit from 16 cores on. **Looser in time only** on fewer cores, where a slower plug-in start would pass. `sched_getaffinity` ignores cgroup CPU quotas, so the test can still fail in a container with one. Read, not run |
+
+## A site that has left
+
+| Change | Verdict |
+|---|---|
+| 56a44e15: `test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining` also needs an approval, and is renamed | Stricter. All old assertions remain, and a refused job is no longer stored after a rejoining alone, which was the bug |

@@ -18,7 +18,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Recovery**
 
-- `recover` may not warn of a lost feature statistic if the remaining model has one for another backbone.
 - A replica that already waits for a peer's hung disk may not ask a peer that becomes live later.
 
 **Key**
